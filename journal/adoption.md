@@ -80,4 +80,4 @@ readers need no passing. Its first sweep removes the marks on files that it did 
 - Nothing, if a peer got to the recovery first. If unflushed writes may be lost, the claims are passed and then given back before the mount returns.
 - Nothing, if every host slot is taken and the volume has timed fencing. A host would have two slots for a moment, and no key would stop it if it lost one.
 - A claim whose CAW the array refuses. It lapses as before, and the front end is told so.
-- A handoff's name for a target that has not yet opened the image: no list leads to that lease.
+- A handoff's name for a target that has not yet opened the image: no list leads to that lease. It passes [at the next open](bugs/name-lost-at-a-restart.md).

@@ -1,7 +1,7 @@
 # Where an append goes
 
 **Result.** When another host changes a file's size, the kernel's inode for it becomes old, and a write through it that could be a misplaced
-append is asked for again with `EINTR`, unless it is QEMU's and of whole sectors. Nobody reads a caller's system call or memory, and no write is moved. This holds;
+append is asked for again with `EINTR`, unless it is QEMU's and of whole sectors. Nobody reads a caller's system call or its buffers, and no write is moved. This holds;
 [the first rule](#the-first-rule-ask-the-caller) did not.
 
 **The problem.** The kernel turns an append into a write at the size that it last heard of. It does not ask
@@ -27,7 +27,7 @@ cut off what a peer had written and closed. The request is the same as that of `
 - No notice lowers a size. While the file is shorter than some size that the kernel may have, the answer is `EBUSY`. QEMU's whole sectors are [asked for again](#what-else-we-tried) even then.
 - An inode is current again once the kernel has taken the true size under the inode's lock, which an append holds from when it is placed until it
   has been sent. We know of two such moments: an `ftruncate`, and `lseek(SEEK_END)`, the only `GETATTR` that names a descriptor.
-- Neither moment counts if a thousand requests may have been out, nor a seek after a shrink, unless it is QEMU's. We know QEMU by its locks, or by its process's name.
+- Neither moment counts if a thousand requests may have been out, nor a seek after a shrink, unless it is QEMU's. We know QEMU by [its executable](bugs/append-by-an-impostor.md).
 
 A guest's overwrite pays for a hash lookup and two comparisons.
 
@@ -87,11 +87,10 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 
 ## What remains
 
-- A guest that we do not know for one, by lock or name, can get `EBUSY` past the end of an image that *shrank* between the target's start and the switchover.
-- [QEMU's seek is believed](../README.md#known-issues). The kernel drops our answer to it if, say, an asynchronous read ends meanwhile, and does not tell us.
+- A guest that we do not know for one can get `EBUSY` past the end of an image that *shrank* between the target's start and the switchover.
+- QEMU's seek is believed. The kernel drops our answer to it if, say, an asynchronous read ends meanwhile, and does not tell us.
   To go on doubting the old size would refuse a qcow2 image that shrank during its migration and grows again. To doubt a seek in a crowd would refuse a guest that arrives on a busy host.
-- A program that passes for QEMU, and uses `RWF_APPEND` for whole sectors after a peer has changed the size, appends at the old end.
-- An append that was overtaken by a plain write of the very same bytes, at the offset where it was placed, is taken for that write's repetition.
+- An append that was overtaken by its own thread's plain write of the very same bytes, at the offset where it was placed, is taken for that write's repetition.
 
 ## Durability
 

@@ -74,5 +74,5 @@ A minute would do for a plug-in, but not for an operator who types the target's 
 
 ## What remains
 
-For ten minutes, any new writer on the named host ends the source's guest's writing. And nothing stops an operator from running both sides:
+At first any new writer on the named host could ask. Now [only a QEMU with `-incoming` can](bugs/name-lets-in-a-tool.md). But nothing stops an operator from running both sides:
 whichever writes second gets errors only if it is the source.

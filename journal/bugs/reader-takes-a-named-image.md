@@ -1,6 +1,6 @@
 # A reader on a third host takes a named image
 
-Broken: that a name keeps third hosts out, and that a guest runs on if its migration fails. Open. Found by the tester of
+Broken: that a name keeps third hosts out, and that a guest runs on if its migration fails. Fixed. Found by the tester of
 clients and connectors.
 
 **How it showed.** A `qemu-img convert` that was tried on a third host in the 2 s before a switchover beat the target,
@@ -8,13 +8,14 @@ since its lock waits and polls: 4 runs of 4, by the second migration. QEMU said 
 byte 101. With libvirt and the hook the source could not go on either, and stayed paused. No data was lost. By reading, a
 target on a socket is refused for good after `--wait`.
 
-**Cause.** `find_obstacle` (src/lease/lease_rules.cc) lets every reader past before it looks at the name.
+**Cause.** `find_obstacle` (src/lease/lease_rules.cc) let every reader past before it looked at the name.
 
-**Fix.** None yet. Suggested: make a live name an obstacle for a reader on any host but the successor and the last holder.
-Those two hosts' own tools still need a rule: grant no lock that has had to wait while a name stands.
+**Fix.** A name is an obstacle to every reader on a third host, and after `--name-only` to QEMU's tools on the other two.
+Not if `--name-only` found nobody writing, nor to a handle that is being woken.
 
-**Test.** `test_a_reader_on_a_third_host_does_not_take_a_named_image`, which is expected to fail.
+**Test.** `test_a_reader_on_a_third_host_does_not_take_a_named_image`, and `no_reader_slips_in_between_release_and_claim`.
+Without the fix the reader gets its lock.
 
-**Cost.** None.
+**Cost.** A name that nobody cancels keeps those readers out for its minute, as it does writers.
 
 **Attacks.** None yet.

@@ -9,7 +9,7 @@ open at a fence long before.
 **Cause.** An inode that had had [a false size](false-size-after-a-resume.md) stayed in doubt until it was truncated, and each
 truncate that cut off later growth was taken for the kernel's undoing of a failed write.
 
-**Fix.** The doubt ends at an open for writing if the inode has no other opening. Otherwise that opening's truncates are trusted
+**Fix.** The doubt ends at an open for writing if the inode has no other opening that can write. Otherwise that opening's truncates are trusted
 below the size that the kernel was sure to have at the open, since an undoing comes through the descriptor of its write. QEMU's
 are trusted unless we have failed a write through that inode, since it passes no bad pointers. Another program's write can fail
 without our hearing of it. To trust all below the size that the kernel has now would be wrong: a notice can land between the start
@@ -19,8 +19,8 @@ of such a write and its undoing. So that case is a known issue.
 `test_a_new_program_truncates_a_resumed_file` and `test_a_new_program_truncates_a_file_that_was_open_at_a_fence` get `EINTR`
 without the fix.
 
-**Cost.** At most one notice, at an open of a resumed file. A program that passes for QEMU is believed to pass no bad pointers.
+**Cost.** At most one notice, at an open of a resumed file. QEMU, known by its executable, is believed to pass no bad pointers.
 
 **Attacks.** A resumed QEMU committed an overlay and shrank a disk. About 15,000 writes with bad pointers, through resumed and new
-descriptors, cut nothing off. But while a reader from before a fence stays open, resumed or not, a new program's `ftruncate` of its
-own growth still gets `EINTR`.
+descriptors, cut nothing off. But while a reader from before a fence stayed open, resumed or not, a new program's `ftruncate` of its
+own growth still got `EINTR`. Readers no longer count: `test_an_old_reader_does_not_cost_a_new_program_its_truncate`.

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/hooks.h"
+#include "daemon/lives.h"
 #include "daemon/lun_commands.h"
 #include "daemon/readings.h"
 #include "daemon/resume.h"
@@ -80,7 +81,11 @@ Task<Status> Daemon::run() {
   std::vector<InheritedFile> inherited_files;
   for (const auto& service : services_) service->list_inherited_files(inherited_files);
   const bool is_successor = options_.has_inherited_mount || !inherited_files.empty();
-  CO_TRY(co_await rejoiner_.join(std::move(inherited_files)));
+  const RecordFiles lives = saved_state_.records(RecordKind::lives);
+  std::vector<Incarnation> earlier_lives;
+  if (is_successor) earlier_lives = load_lives(lives);
+  CO_TRY(co_await rejoiner_.join(std::move(inherited_files), earlier_lives));
+  save_lives(lives, std::move(earlier_lives), volume()->incarnation());
   std::shared_ptr<Volume> heir = volume();
   TaskGroup rejoining(loop_);
   rejoining.spawn(stay_joined());
@@ -169,7 +174,10 @@ Task<Status> Daemon::stay_joined() {
     for (const auto& service : services_) service->note_fence();
     for (const auto& [file, locks] : locks_) locks.lock()->drop_life(fenced);
   };
-  Status status = co_await rejoiner_.stay_joined(end_its_locks);
+  auto begin_anew = [this] {
+    save_lives(saved_state_.records(RecordKind::lives), {}, volume()->incarnation());
+  };
+  Status status = co_await rejoiner_.stay_joined(end_its_locks, begin_anew);
   if (!status) request_stop("cannot rejoin");
   co_return status;
 }

@@ -66,18 +66,22 @@ Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
   co_return status;
 }
 
-Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
+Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files,
+                            std::vector<Incarnation> earlier_lives) {
   ATSFS_ASSERT(!life_);
   mount_options_.inherited_files = std::move(inherited_files);
+  mount_options_.earlier_lives = std::move(earlier_lives);
   auto life = co_await begin_life();
   mount_options_.inherited_files.clear();
+  mount_options_.earlier_lives.clear();
   CO_ASSIGN(life_, std::move(life));
   // The operator vouched for the outage that is over, not for the next.
   mount_options_.restore_reservation = false;
   co_return ok();
 }
 
-Task<Status> Rejoiner::stay_joined(std::function<void(Incarnation)> on_fence) {
+Task<Status> Rejoiner::stay_joined(std::function<void(Incarnation)> on_fence,
+                                   std::function<void()> on_rejoin) {
   while (!stopping_) {
     Error reason = co_await life_->volume->wait_until_fenced();
     if (stopping_) break;
@@ -90,6 +94,7 @@ Task<Status> Rejoiner::stay_joined(std::function<void(Incarnation)> on_fence) {
     on_fence(life_->volume->incarnation());
     (void)co_await end_life(life_, false);
     CO_TRY(co_await rejoin());
+    on_rejoin();
   }
   co_return ok();
 }

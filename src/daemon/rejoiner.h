@@ -17,9 +17,11 @@ class Rejoiner {
  public:
   Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role = KeyKind::host);
 
-  Task<Status> join(std::vector<InheritedFile> inherited_files = {});
+  Task<Status> join(std::vector<InheritedFile> inherited_files = {},
+                    std::vector<Incarnation> earlier_lives = {});
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.
-  Task<Status> stay_joined(std::function<void(Incarnation)> on_fence);
+  Task<Status> stay_joined(
+      std::function<void(Incarnation)> on_fence, std::function<void()> on_rejoin = [] {});
   // Also gives up a join that is under way.
   void stop_rejoining();
   // Gives everything back. Only after join() has succeeded, and with stop_rejoining().

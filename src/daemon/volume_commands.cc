@@ -32,12 +32,17 @@ Task<Result<Json>> handoff(Daemon* daemon, Json request) {
   CO_ASSIGN(bool name_only, field<bool>(request, "name_only"));
   std::shared_ptr<Volume> volume = daemon->volume();
   const FileId file = FileId::from_inode_number(inode);
-  if (request.contains("cancel") && request["cancel"] == true && !host.empty()) {
-    CO_TRY(co_await volume->cancel_handoff(file, host));
-  } else {
-    CO_TRY(co_await volume->handoff(file, host,
-                                    name_only ? HandoffMode::name_only : HandoffMode::release));
-  }
+  CO_TRY(co_await volume->handoff(file, host,
+                                  name_only ? HandoffMode::name_only : HandoffMode::release));
+  co_return Json::object();
+}
+
+// A command of its own, for an older daemon would ignore a new field, and name that host.
+Task<Result<Json>> cancel_handoff(Daemon* daemon, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  CO_ASSIGN(const std::string host, field<std::string>(request, "to"));
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->cancel_handoff(FileId::from_inode_number(inode), host));
   co_return Json::object();
 }
 
@@ -109,6 +114,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("state", std::bind_front(state, &daemon));
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   daemon.add_command("handoff", std::bind_front(handoff, &daemon));
+  daemon.add_command("cancel_handoff", std::bind_front(cancel_handoff, &daemon));
   daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("evict", std::bind_front(evict, &daemon));

@@ -9,6 +9,7 @@ namespace atsfs::fuse {
 namespace {
 
 constexpr size_t max_interrupted = 256;
+constexpr uint32_t any_thread = 0;
 constexpr uint64_t guests_sector_bytes = 512;
 constexpr Duration patience_with_a_root = 10s;
 // The kernel cuts a write into pieces of so many pages, and a vector may use one byte of each.
@@ -70,20 +71,25 @@ Change write_of(uint64_t offset, Buffers from) {
 }
 
 // Whether this is the repetition of a change that was interrupted. The offset alone would not show
-// that, for a plain write can overtake an append at the same place (kernel_window.h).
-bool has_come_back(Node& node, Change change) {
-  const auto earlier = node.interrupted.extract(change);
+// that, for a plain write can overtake an append at the same place (kernel_window.h). Nor
+// would its bytes if they are the same, so in a crowd it must also come from the same thread.
+bool has_come_back(Node& node, Change change, uint32_t thread) {
+  auto earlier = node.interrupted.extract(change);
+  change.thread = thread;
+  if (!earlier) earlier = node.interrupted.extract(change);
   return earlier && (change.offset < earlier.mapped() || change.offset > node.saved.most);
 }
 
 // The request holds the inode's lock. But an append lets go of that before it has reached us, if
 // the size rises as it is placed, and so may still be on its way.
 bool follows_every_append(Request request, const Opening& opening) {
-  return request.filesystem.files.is_qemus(opening) ||
+  return opening.is_trusted_as_qemu() ||
          request.connection.window.came_in_turn(request.header.unique);
 }
 
-Task<Status> refuse(Filesystem& filesystem, Opening& opening, Change change) {
+Task<Status> refuse(Request request, Opening& opening, Change change) {
+  Filesystem& filesystem = request.filesystem;
+  if (!follows_every_append(request, opening)) change.thread = request.header.pid;
   Node& node = filesystem.nodes.at(opening.node());
   uint64_t size = opening.handle->size();
   if (node.has_shrunk()) {
@@ -105,20 +111,19 @@ Task<Status> refuse(Filesystem& filesystem, Opening& opening, Change change) {
   // As at its seek, or each of a guest's later writes would be made twice. But a truncate would
   // then be doubted afresh.
   const bool stays_in_doubt = node.may_lag() && change.digest == 0;
-  if (filesystem.files.is_qemus(opening) && !node.has_shrunk() && node.told == size &&
-      !stays_in_doubt)
+  if (opening.is_trusted_as_qemu() && !node.has_shrunk() && node.told == size && !stays_in_doubt)
     filesystem.nodes.renew(opening.node(), size);
   co_return fail(Code::interrupted, "the end of this file has moved; make the call again");
 }
 
 // For an old node. `true_end` counts the writes that are under way.
-bool is_surely_placed(Node& node, Change change, uint64_t true_end) {
+bool is_surely_placed(Node& node, Change change, uint32_t thread, uint64_t true_end) {
   // The pieces of an asynchronous write come all at once, and one may chance to start at the end.
   const bool follows_a_refused_piece =
       node.next_piece == change.offset && guard("pieces_are_refused_together");
   if (follows_a_refused_piece) return false;
   if (change.offset == true_end) return true;
-  return has_come_back(node, change);
+  return has_come_back(node, change, thread);
 }
 
 // A peer's lookup goes by the last checkpoint. If that had the old size, the peer would take the
@@ -156,7 +161,7 @@ bool may_undo_to_a_lagging_size(const Filesystem& filesystem, const Opening& ope
   const Node& node = *filesystem.nodes.find(opening.node());
   if (!node.may_lag() || size < *node.saved.lags_from) return false;
   if (opening.at_open.lags_begun == node.lags_begun && size < opening.at_open.sure) return false;
-  return !filesystem.files.is_qemus(opening) || node.saved.has_failed_a_write;
+  return !opening.is_trusted_as_qemu() || node.saved.has_failed_a_write;
 }
 
 // An append that was placed by the false size gets the error of its handle, or another try. What
@@ -164,7 +169,7 @@ bool may_undo_to_a_lagging_size(const Filesystem& filesystem, const Opening& ope
 Task<Status> check_for_false_end(Filesystem& filesystem, Opening& opening, Change change) {
   CO_TRY(co_await is_current(filesystem, opening));
   Node& node = filesystem.nodes.at(opening.node());
-  if (has_come_back(node, change)) co_return ok();
+  if (has_come_back(node, change, any_thread)) co_return ok();
   co_await filesystem.size_refresher.take_back_false_size(opening.node());
   if (node.interrupted.size() == max_interrupted) node.interrupted.clear();
   node.interrupted[change] = past_every_read;
@@ -212,10 +217,10 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   if (!is_trusted && !was_admitted) {
     Node& node = filesystem.nodes.at(opening.node());
     const Change change = write_of(offset, from);
-    const bool is_placed = is_surely_placed(node, change, true_end);
+    const bool is_placed = is_surely_placed(node, change, request.header.pid, true_end);
     node.next_piece.reset();
     if (!is_placed && end - offset >= least_piece_bytes) node.next_piece = end;
-    if (!is_placed) co_return co_await refuse(filesystem, opening, change);
+    if (!is_placed) co_return co_await refuse(request, opening, change);
   }
   store_in_order(request.note.is_admitted, true);
   const bool grows = end > opening.handle->size();
@@ -249,7 +254,12 @@ void note_failed_write(Filesystem& filesystem, const Opening& opening) {
 Task<> limit_lag(Filesystem& filesystem, Opening& opening) {
   Node& node = filesystem.nodes.at(opening.node());
   if (!node.may_lag() || !node.is_current()) co_return;
-  if (filesystem.files.openings_on(opening.node(), node.saved.file).size() == 1)
+  // One that only reads has placed no write, and has none undone.
+  auto is_another_writer = [&](const Opening* other) {
+    return other != &opening && other->handle->token().is_open_for_writing;
+  };
+  if (std::ranges::none_of(filesystem.files.openings_on(opening.node(), node.saved.file),
+                           is_another_writer))
     co_return filesystem.nodes.end_lag(opening.node());
   co_await pass_on_write(filesystem, opening, node.saved.size);
   opening.at_open = {node.bounds->sure, node.lags_begun};
@@ -264,8 +274,8 @@ Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size)
   const bool may_be_the_kernels = size <= node.saved.most && size != true_size;
   const bool may_lag_there = may_undo_to_a_lagging_size(filesystem, opening, size);
   const bool is_doubted = !is_trusted || may_lag_there;
-  if (is_doubted && may_be_the_kernels && !has_come_back(node, {size})) {
-    co_return co_await refuse(filesystem, opening, {size});
+  if (is_doubted && may_be_the_kernels && !has_come_back(node, {size}, request.header.pid)) {
+    co_return co_await refuse(request, opening, {size});
   }
   // It changes nothing now, and must not wait behind a change that will have moved the end.
   const bool is_moving = opening.file.growing_writes > 0 || opening.file.resizes > 0;
@@ -315,7 +325,7 @@ Task<> renew_node(Request request, const Opening& opening, const Attributes& fou
   const Node& node = filesystem.nodes.at(request.inode);
   // The kernel may drop our answer, but not a notice. After a shrink only the answer can tell it,
   // which must do for QEMU: it goes by what this call returns, and leaves the file alone meanwhile.
-  auto can_be_told = [&] { return !node.has_shrunk() || filesystem.files.is_qemus(opening); };
+  auto can_be_told = [&] { return !node.has_shrunk() || opening.is_trusted_as_qemu(); };
   if (node.is_current() || !can_be_told()) co_return;
   if (size > 0 && !co_await filesystem.size_refresher.raise(request.inode, size)) co_return;
   const bool kernel_has_the_size =

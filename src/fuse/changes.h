@@ -10,6 +10,7 @@
 // No guest meets this: QEMU's whole sectors go as they are, unless they have O_APPEND. It repeats
 // its other writes, so those are asked for again even after a shrink. Its seek to the end makes the
 // node current, but a fence can make it old again, and QEMU does not seek at a resume.
+// Only its executable earns it that trust, since any program can take its name or its locks.
 #pragma once
 
 #include "fuse/request.h"

@@ -137,7 +137,7 @@ class MountRequest final : public FrontEnd {
 
   Task<Status> write() {
     Opening& opening = this->opening();
-    const bool may_append = request_.may_append(filesystem_.files.is_qemus(opening));
+    const bool may_append = request_.may_append(opening.is_trusted_as_qemu());
     ByteRange changed = request_.range();
     Status status;
     if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
@@ -208,16 +208,16 @@ std::optional<DataRequest> DataRequest::parse(KeptRequests::Buffer& buffer) {
 }
 
 bool DataRequest::needs_no_order(const SharedOpening& shared) const {
-  if (operation != Operation::write || !may_append(shared.is_qemus)) return true;
+  if (operation != Operation::write || !may_append(shared.is_trusted_as_qemu)) return true;
   return shared.bounds &&
          (offset + bytes <= shared.bounds->least || !guard("worker_leaves_appends_to_the_core"));
 }
 
 // RWF_APPEND leaves no trace in a request, but QEMU never uses it. We rely on that only where we
 // must: aio=native would pass an EINTR to the guest, and aio=io_uring can hang at one.
-bool DataRequest::may_append(bool is_qemus) const {
+bool DataRequest::may_append(bool is_trusted_as_qemu) const {
   const bool is_whole_sectors = offset % sector_bytes == 0 && bytes % sector_bytes == 0;
-  return !is_qemus || !is_whole_sectors || (flags & O_APPEND);
+  return !is_trusted_as_qemu || !is_whole_sectors || (flags & O_APPEND);
 }
 
 // With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.

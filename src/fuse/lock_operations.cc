@@ -131,16 +131,25 @@ Task<Status> unlock(Opening& opening, LockOwner owner, ByteRange range) {
 }
 
 // A QEMU that gives an image up may close the descriptor that holds its locks, and then unlock
-// through another that never held them. The kernel sends that close's RELEASE when it likes.
+// through another that never held them. The kernel sends that close's RELEASE when it likes,
+// and perhaps none is due. Once it has come, the release takes as long as the array does.
 Task<> wait_for_closed_openings(Runtime& runtime, OpenFile& file) {
-  auto is_leaving = [](const Opening& opening) {
-    return opening.closing ? opening.closes_a_lease
-                           : opening.marks.flushed && opening.access() != Access::none;
+  auto is_releasing = [](const Opening& opening) {
+    return opening.closing && opening.closes_a_lease;
   };
-  Instant deadline = runtime.now() + longest_wait_for_release;
-  while (std::ranges::any_of(file.openings, is_leaving) && runtime.now() < deadline) {
+  auto may_be_closed = [](const Opening& opening) {
+    return !opening.closing && opening.marks.flushed && opening.access() != Access::none;
+  };
+  const Instant deadline = runtime.now() + longest_wait_for_release;
+  for (;;) {
+    if (std::ranges::any_of(file.openings, is_releasing)) {
+      co_await file.changed.wait();
+    } else if (std::ranges::any_of(file.openings, may_be_closed) && runtime.now() < deadline) {
+      co_await file.changed.wait_for(deadline - runtime.now());
+    } else {
+      co_return;
+    }
     reached("unlock_waited_for_release");
-    co_await file.changed.wait_for(deadline - runtime.now());
   }
 }
 

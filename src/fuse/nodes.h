@@ -46,6 +46,7 @@ struct SeenSize {
 struct Change {
   uint64_t offset;
   uint64_t digest = 0;  // of its bytes
+  uint32_t thread = 0;  // if no other may repeat it
 
   auto operator<=>(const Change&) const = default;
 };

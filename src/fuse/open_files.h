@@ -64,6 +64,8 @@ struct Opening {
   std::shared_ptr<FileLocks> cluster_locks() const;
   bool may_be_resumed() const;
   Program program() const { return handle->token().program; }
+  // Its whole sectors are never appends, and it passes no bad pointers. See changes.h.
+  bool is_trusted_as_qemu() const { return is_part_of_qemu(program()); }
   OpeningId id() const { return number; }
   uint64_t node() const { return marks.node; }
 };
@@ -112,7 +114,7 @@ class OpenFiles {
     return guest_files_.has(opening.handle->token().process, opening.handle->id());
   }
   void forget_ended_guests() { guest_files_.forget_ended_guests(); }
-  // By its process, or by its lock on byte 101. Then it waits for no pages, and see changes.cc.
+  // By its process, or by its lock on byte 101. Then it waits for no pages.
   bool is_qemus(const Opening& opening) const {
     return opening.access() == Access::exclusive || is_guests(opening);
   }

@@ -347,6 +347,7 @@ Task<Status> Handle::close() {
   }
   image_->remove_user(*std::exchange(user_, nullptr));
   CO_TRY(co_await image_->lease_holder().settle());
+  co_await image_->lease_holder().forget_ended_lock();
   // Another handle may keep the lease, and this one may have written before it lowered its access.
   co_return co_await image_->publish();
 }

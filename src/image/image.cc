@@ -19,13 +19,17 @@ Purpose purpose_of(const User& user, Access access) {
   return user.is_suspended && user.token.access != access ? Purpose::write : Purpose::lock;
 }
 
-Claimant claimant_of(const User& user) {
+// Only a change can be a guest's arrival.
+Claimant claimant_of(const User& user, Purpose purpose, const HostSession& session) {
   const Token& token = user.token;
+  if (purpose != Purpose::write || !session.has(Feature::handoffs))
+    return {.program = token.program, .is_being_woken = user.is_suspended};
   const bool is_fresh = token.stage == Stage::fresh || !guard("only_a_new_handle_asks");
   return {.age = is_fresh ? Claimant::Age::fresh : Claimant::Age::old,
           .handoffs_at_open =
               token.is_open_for_writing ? std::optional(token.handoffs_at_open) : std::nullopt,
-          .is_too_late = token.is_too_late};
+          .is_too_late = token.is_too_late,
+          .program = token.program};
 }
 
 // Holds for the workers what each of their requests would hold on the core.
@@ -135,8 +139,7 @@ Task<Status> Image::hold(User& user, Purpose purpose, Duration wait) {
   Status status = co_await lease_holder_.take(
       purpose, context_.deadline(wait),
       yields ? LeaseHolder::Readers::refuse : LeaseHolder::Readers::allow,
-      purpose == Purpose::write && session_.has(Feature::handoffs) ? claimant_of(user)
-                                                                   : Claimant{});
+      claimant_of(user, purpose, session_));
   if (status && is_refused()) status = fail(superseded());
   if (status && !(purpose == Purpose::remove && lease_holder_.condition() == Condition::damaged)) {
     status = lease_holder_.usability();
@@ -168,8 +171,11 @@ Task<Status> Image::set_access(User& user, Access access) {
     const bool is_a_witness = !user.is_suspended && guard("lease_is_witnessed_while_held");
     if (is_a_witness) user.amend([&](Token& next) { next = having_seen(next, finding()); });
   }
-  user.access = access;
-  co_return co_await lease_holder_.settle();
+  const bool unlocks =
+      std::exchange(user.access, access) == Access::exclusive && access != Access::exclusive;
+  CO_TRY(co_await lease_holder_.settle());
+  if (unlocks) co_await lease_holder_.forget_ended_lock();
+  co_return ok();
 }
 
 Task<Status> Image::publish() {

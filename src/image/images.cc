@@ -44,6 +44,10 @@ Task<Result<std::unique_ptr<Handle>>> Images::open(FileId file) {
   if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());
   std::shared_ptr<Image> image = get(file);
   CO_TRY(co_await image->refresh());
+  if (image->lease_holder().has_a_name_to_inherit()) {
+    CO_TRY(co_await image->lease_holder().inherit_name());
+    CO_TRY(co_await image->refresh());
+  }
   auto handle = std::make_unique<Handle>(image);
   handle->note_opened();
   co_return handle;

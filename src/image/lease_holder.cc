@@ -162,6 +162,12 @@ Task<Result<Lease::Attempt>> LeaseHolder::attempt(Purpose purpose, Readers reade
   ATSFS_ASSERT(is_in_a_step());
   if (state_ == withdrawing) CO_TRY(co_await release());
   if (context_.closing) co_return fail(being_unmounted());
+  // A source is a reader between the two unlocks by which it gives its image up.
+  const bool would_stay_in_the_way = state_ == reading && purpose == Purpose::read &&
+                                     lease_.record().last_holder == context_.host &&
+                                     is_kept_from_reader(lease_.record(), context_.registry,
+                                                         session_.self(), context_.host, claimant);
+  if (would_stay_in_the_way) co_return fail(Code::busy, "this file is being migrated; try again");
   if (suffices_for(purpose)) {
     if (must_load_again()) co_await load();
     if (purpose == Purpose::lock) CO_TRY(co_await lease_.note_lock());
@@ -373,6 +379,22 @@ Task<Status> LeaseHolder::name_successor(Incarnation successor, bool with_releas
 Task<Status> LeaseHolder::cancel_successor(Incarnation successor) {
   auto step = co_await steps_.acquire();
   co_return co_await lease_.cancel_successor(successor);
+}
+
+Task<Status> LeaseHolder::inherit_name() {
+  auto step = co_await steps_.acquire();
+  co_return co_await lease_.inherit_name();
+}
+
+// After a failure, the next close tries again.
+Task<> LeaseHolder::forget_ended_lock() {
+  auto is_due = [&] {
+    return state_ == writing && lease_.record().is_locked && !users_.any_holds_a_lock() &&
+           guard("ended_lock_is_forgotten");
+  };
+  if (!is_due()) co_return;
+  auto step = co_await steps_.acquire();
+  if (is_due()) (void)co_await lease_.forget_lock();
 }
 
 Task<Status> LeaseHolder::note_sharing() {

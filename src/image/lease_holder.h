@@ -62,6 +62,10 @@ class LeaseHolder {
   void set_linked(bool linked);
   Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Status> cancel_successor(Incarnation successor);
+  bool has_a_name_to_inherit() const { return lease_.names_an_earlier_life(basis()); }
+  Task<Status> inherit_name();
+  // If the lease stays when its last lock has gone, a successor may ask for it again.
+  Task<> forget_ended_lock();
   Task<Status> note_sharing();
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();

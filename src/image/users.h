@@ -61,6 +61,12 @@ class Users {
   bool any_has(Access access) const {
     return std::ranges::count(users_, access, &User::access) > 0;
   }
+  // Or will again, once it has been woken.
+  bool any_holds_a_lock() const {
+    return any_has(Access::exclusive) || std::ranges::any_of(users_, [](const User& user) {
+             return user.token.access == Access::exclusive;
+           });
+  }
   bool need_writer() const {
     return any_has(Access::exclusive) || std::ranges::any_of(users_, &User::has_changed);
   }

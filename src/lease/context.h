@@ -1,6 +1,8 @@
 // What the leases of one host share.
 #pragma once
 
+#include <vector>
+
 #include "layout/file.h"
 #include "lease/handoff_notices.h"
 #include "lease/tidy_queue.h"
@@ -13,7 +15,9 @@ struct LeaseContext {
   Heartbeat& heartbeat;
   TidyQueue tidy_queue{session, heartbeat};
   HandoffNotices notices{registry, heartbeat};
-  HostTag host;          // known once it has joined
+  HostTag host;  // known once it has joined
+  // Those from which nothing but restarts have led to this one. A name for one of them is ours.
+  std::vector<Incarnation> earlier_lives;
   bool closing = false;  // no lease may be taken
 
   const Geometry& geometry() const { return session.geometry(); }

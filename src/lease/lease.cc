@@ -142,7 +142,11 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
 }
 
 void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
-  const uint64_t beats = context_.registry.peer(lease.successor.slot).record.beats;
+  // Our copy of its slot may still show the last life that was there.
+  const Peer& peer = context_.registry.peer(lease.successor.slot);
+  const bool is_its_own =
+      peer.incarnation() == lease.successor || !guard("name_counts_its_own_beats");
+  const uint64_t beats = is_its_own ? peer.record.beats : 0;
   lease.successor_deadline =
       std::max<uint64_t>(lease.successor_deadline, beats + wait / session_.beat_interval());
   lease.awaits_release = false;
@@ -230,6 +234,11 @@ Task<Status> Lease::note_lock() {
   co_return co_await amend([](LeaseRecord& next) { next.is_locked = true; });
 }
 
+Task<Status> Lease::forget_lock() {
+  ATSFS_ASSERT(is_foreground_writer());
+  return amend([](LeaseRecord& next) { next.is_locked = false; });
+}
+
 Task<Status> Lease::raise_reuse_count() {
   return amend([](LeaseRecord& next) { ++next.reuse_count; });
 }
@@ -265,6 +274,15 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
                   "another host holds this image, or held it last; run the handoff there (see "
                   "'atsfs ls'), or add --name-only");
     }
+    const bool replaces =
+        successor && successor != next.successor && next.last_holder != host_tag();
+    if (replaces && may_have_arrived_unseen(next, context_.registry)) {
+      return fail(
+          Code::busy,
+          "{} is named, and the guest may have moved there without writing yet; end its old "
+          "QEMU on {}, or use --cancel if that migration failed",
+          context_.registry.name_of(next.successor), context_.registry.name_of(next.writer));
+    }
     forget_successor(next);
     next.successor = successor;
     // The minute also runs from now, since the writer may not live to release.
@@ -288,10 +306,40 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
 
 Task<Status> Lease::cancel_successor(Incarnation successor) {
   co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_) || next.successor != successor) return Decision::leave;
+    // The next life of one that has ended could inherit its name.
+    const bool is_meant = next.successor == successor ||
+                          (next.successor && context_.registry.has_ended(next.successor));
+    if (!is_generation(next, file_) || !is_meant) return Decision::leave;
     forget_successor(next);
     return Decision::write;
   });
+}
+
+bool Lease::names_an_earlier_life(const LeaseRecord& lease) const {
+  // Its ten minutes have begun anew with this life.
+  const LeaseRecord inherited{
+      .successor = session_.self(),
+      .successor_deadline = uint64_t(successor_wait / session_.beat_interval())};
+  return std::ranges::count(context_.earlier_lives, lease.successor) > 0 &&
+         context_.registry.has_ended(lease.successor) &&
+         !is_too_late_to_arrive(inherited, context_.registry, session_.self(),
+                                session_.beat_interval()) &&
+         guard("name_is_inherited_at_an_open");
+}
+
+Task<Status> Lease::inherit_name() {
+  CO_TRY(co_await claim_.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || !names_an_earlier_life(next)) return Decision::leave;
+    const Peer& earlier = context_.registry.peer(next.successor.slot);
+    const uint64_t used =
+        earlier.incarnation() == next.successor ? earlier.record.beats : UINT64_MAX;
+    next.successor_deadline -= std::min(next.successor_deadline, used);
+    if (next.awaits_release) next.successor_deadline = successor_wait / session_.beat_interval();
+    next.successor = session_.self();
+    return Decision::write;
+  }));
+  context_.notices.post(file_);  // its writer has stopped watching
+  co_return ok();
 }
 
 Task<Status> Lease::note_sharing() {
@@ -341,7 +389,10 @@ bool Contest::waits_beyond_deadline(const Lease::Attempt& lost) const {
   const bool awaits_takeover = claimant_.may_be_a_new_guest() &&
                                context_.registry.has_missed_a_beat(lost.obstacle->host) &&
                                guard("new_guest_outwaits_a_silent_host");
-  return awaits_tidier || awaits_source || awaits_takeover;
+  const bool awaits_lapse = lost.obstacle->is_a_dead_sources_name && purpose_ == Purpose::write &&
+                            claimant_.may_be_a_new_guest() && runs_a_guest(claimant_.program) &&
+                            guard("new_guest_outwaits_a_name");
+  return awaits_tidier || awaits_source || awaits_takeover || awaits_lapse;
 }
 
 Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {

@@ -47,6 +47,7 @@ class Lease {
 
   // For a writer that already had the lease when it was asked for outright.
   Task<Status> note_lock();
+  Task<Status> forget_lock();  // for one that keeps it for its changes alone
   Task<Status> raise_reuse_count();
   // Makes every record journalled so far void for this file.
   Task<Status> renew(bool has_root);
@@ -55,6 +56,9 @@ class Lease {
   // Needs no lease. But only the host that held it last can vouch for its release.
   Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Status> cancel_successor(Incarnation successor);  // if it is the one that is named
+  // A restart adopts the names of open files (volume/adoption.h), and the rest at their next open.
+  bool names_an_earlier_life(const LeaseRecord& lease) const;
+  Task<Status> inherit_name();
   // Needs no lease. A guest that waits for a resume is refused, as after a reader lease.
   Task<Status> note_sharing();
   Task<Status> reload() { return claim_.load(); }
@@ -89,7 +93,7 @@ class Lease {
 };
 
 // One request's wait for other hosts: until `deadline`, and for longer if one is only tidying, has
-// been asked to let go, or is silent as a guest starts.
+// been asked to let go, or is silent or named by a dead source as a guest starts.
 class Contest {
  public:
   Contest(LeaseContext& context, FileId file, Purpose purpose, Claimant claimant,

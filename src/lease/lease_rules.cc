@@ -42,6 +42,12 @@ bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Regi
   return lease.last_holder != host || (purpose != Purpose::lock && !lease.taken_back && !goes_on);
 }
 
+// Only if no live writer is in the way.
+Obstacle name_in(const LeaseRecord& lease) {
+  return {lease.successor, "about to take",
+          lease.is_abandoned || (lease.writer && !lease.background)};
+}
+
 }  // namespace
 
 HostTag tag_of_host(const Geometry& geometry, std::string_view name) {
@@ -80,10 +86,30 @@ bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnat
          guard("source_may_write_after_the_name");
 }
 
+bool is_kept_from_reader(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                         HostTag host, Claimant claimant) {
+  // A file that nobody was writing may be a backing image, and no release is to come.
+  if (!has_successor(lease, registry) || lease.awaits_source || claimant.is_being_woken)
+    return false;
+  const bool is_source = lease.last_holder == host;
+  const bool is_a_tool = is_part_of_qemu(claimant.program) && !runs_a_guest(claimant.program);
+  const bool is_a_stranger = (lease.successor != self && !is_source) ||
+                             (is_a_tool && lease.is_name_only && !(is_source && lease.taken_back));
+  return is_a_stranger && guard("name_keeps_readers_out");
+}
+
+bool may_have_arrived_unseen(const LeaseRecord& lease, const Registry& registry) {
+  return lease.is_name_only && lease.awaits_release && !lease.is_locked &&
+         lease.writer != lease.successor && !registry.has_ended(lease.writer) &&
+         !registry.has_ended(lease.successor) && guard("name_is_not_replaced_under_its_guest");
+}
+
 bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                  Claimant claimant) {
   const bool is_named = lease.successor == self && has_successor(lease, registry);
-  return is_named && may_be_the_target(lease, claimant) && lease.writer != self &&
+  const bool is_incoming =
+      claimant.program == Program::incoming_guest || !guard("only_an_incoming_guest_asks");
+  return is_named && is_incoming && may_be_the_target(lease, claimant) && lease.writer != self &&
          !registry.has_ended(lease.writer) && !lease.background && !lease.is_locked;
 }
 
@@ -93,6 +119,8 @@ std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
   if (is_kept_by_its_writer(lease, purpose, registry, self)) {
     return Obstacle{lease.writer, lease.background ? "tidying" : "writing"};
   }
+  if (purpose == Purpose::read && is_kept_from_reader(lease, registry, self, host, claimant))
+    return name_in(lease);
   if (purpose == Purpose::read || purpose == Purpose::tidy) return std::nullopt;
 
   if (guard("readers_exclude_writer")) {
@@ -101,7 +129,7 @@ std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
   const bool successor_comes_first =
       is_kept_for_successor(lease, purpose, registry, self, host, claimant) &&
       !is_late_source(lease, registry, self, claimant) && guard("successor_comes_first");
-  if (successor_comes_first) return Obstacle{lease.successor, "about to take"};
+  if (successor_comes_first) return name_in(lease);
   return std::nullopt;
 }
 

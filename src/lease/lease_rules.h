@@ -7,6 +7,7 @@
 
 #include "cluster/registry.h"
 #include "layout/file.h"
+#include "lease/program.h"
 
 namespace atsfs {
 
@@ -25,6 +26,8 @@ struct Claimant {
   enum class Age { unknown, fresh, old } age = Age::unknown;
   std::optional<uint32_t> handoffs_at_open;  // if it is open for writing
   bool is_too_late = false;                  // for the last of those
+  Program program = Program::unknown;
+  bool is_being_woken = false;  // it takes back what it had
 
   // An open is not yet open for writing as it truncates, and no guest's does that.
   bool may_be_a_new_guest() const { return age == Age::fresh && handoffs_at_open; }
@@ -33,6 +36,7 @@ struct Claimant {
 struct Obstacle {
   Incarnation host;
   const char* doing;  // for a message
+  bool is_a_dead_sources_name = false;
 };
 
 HostTag tag_of_host(const Geometry& geometry, std::string_view name);
@@ -49,6 +53,11 @@ bool may_await_a_resume(const LeaseRecord& lease, const Registry& registry);
 // The guest that is being migrated, which has not written to this disk before.
 bool is_late_source(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                     Claimant claimant);
+// A reader's lease would cost a migration its guest, between the release and the claim.
+bool is_kept_from_reader(const LeaseRecord& lease, const Registry& registry, Incarnation self,
+                         HostTag host, Claimant claimant);
+// The guest may run on the named host already, and another name would shut it out.
+bool may_have_arrived_unseen(const LeaseRecord& lease, const Registry& registry);
 // Its change makes the writer let go.
 bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                  Claimant claimant);

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 // In the run directory.
 constexpr const char* unflushed_file = "unflushed";
 const char* directory_of(RecordKind kind) {
+  if (kind == RecordKind::lives) return "lives";
   return kind == RecordKind::exports ? "exports" : "guests";
 }
 

@@ -44,6 +44,7 @@ struct Volume::Parts {
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.inherited_files) {
     context.records_times = options.records_times;
+    context.earlier_lives = options.earlier_lives;
   }
 
   std::shared_ptr<Image> image_for(const Token& token);

@@ -47,6 +47,7 @@ struct MountOptions {
   LastingMemory* memory = nullptr;
   // The files that a killed daemon had open. What it held of them is adopted: see adoption.h.
   std::vector<InheritedFile> inherited_files;
+  std::vector<Incarnation> earlier_lives;  // see LeaseContext
 };
 
 struct SpaceUsage {

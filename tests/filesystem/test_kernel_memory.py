@@ -2,6 +2,7 @@
 the file. Each test runs under this machine's kernel and under Debian 12's."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import itertools
@@ -16,9 +17,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from cast import peek
 from floods import READ, WRITE, Requests
 from kernels import OldestKernel, ThisKernel
 
+from imitation import pass_to_a_target
 from mounted import MiB, fails_with, opened, run, set_lock, succeeds
 from processes import ROOT, program, wait_until
 
@@ -319,7 +322,7 @@ def test_io_uring_may_write_where_a_file_ended_before_it_was_opened(kernel, file
 def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks):
     with opened(lab.hosts[0].mount / file.name) as descriptor:
         change(file)
-        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
         os.lseek(descriptor, 0, os.SEEK_END)  # as QEMU does when it takes an image
         if asks:
             os.fstat(descriptor)
@@ -333,7 +336,7 @@ def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks
 def test_a_guest_needs_no_seek_to_write_whole_sectors(lab, file, route, change, asks):
     with opened(lab.hosts[0].mount / file.name) as descriptor:
         change(file)
-        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
         if asks:
             os.fstat(descriptor)
         call = run(program("file-call"), descriptor, "write", route, 512, "C" * 512, "once", pass_fds=[descriptor])
@@ -343,7 +346,7 @@ def test_a_guest_needs_no_seek_to_write_whole_sectors(lab, file, route, change, 
 def test_a_guest_is_asked_for_its_other_writes_again_only_once(lab, file):
     with opened(lab.hosts[0].mount / file.name) as descriptor:
         grow(file)
-        set_lock(descriptor, fcntl.F_RDLCK, 101)
+        set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
         answers = [run(program("file-call"), descriptor, "write", "aio", offset, "CC", "once", pass_fds=[descriptor])
                    for offset in (8, 8, 10, 12)]
     assert [answer.stdout.strip() for answer in answers] == ["EINTR", "2", "2", "2"]
@@ -385,6 +388,18 @@ def test_no_append_is_misplaced_for_passing_for_qemu(lab, file, disguise, change
             os.pwritev(descriptor, [b"CC"], 0, os.RWF_APPEND)
             before += b"CC"
     assert file.read_bytes() == before
+
+
+def test_an_append_by_a_program_named_like_qemu_keeps_a_peers_data(cast):
+    host, peer = cast.lab().hosts
+    ours, theirs = cast.program(host.mount, name="qemu-backup"), cast.program(peer.mount)
+    for name in "abcde":
+        (peer.mount / name).write_bytes(b"0" * 512)
+        ours.do(f"f = os.open('{name}', os.O_RDWR)")
+        theirs.do(f"with opened('{name}', os.O_WRONLY | os.O_APPEND) as f: os.write(f, b'P' * 512); os.fsync(f)")
+        ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)")
+        ours.do("os.close(f)")
+        assert peek(peer.mount / name, 512) == b"P", "the peer's append is overwritten"
 
 
 @pytest.mark.parametrize("change, result", [(grow, b"AAACCAAABBBBBBBB"), (shrink, b"AAACC")], ids=["grow", "shrink"])
@@ -524,7 +539,7 @@ def test_a_seek_in_a_crowd_vouches_only_for_a_guest(make_lab, is_guest, outcome)
     with opened(host.mount / "file", os.O_RDWR | os.O_DIRECT) as descriptor, ThreadPoolExecutor(1) as thread:
         grow(peer.mount / "file")
         if is_guest:
-            set_lock(descriptor, fcntl.F_RDLCK, 101)
+            set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
         reads, write = Requests(crowd, 2), Requests(1, 2)
         seeker = Path(f"/proc/self/task/{thread.submit(threading.get_native_id).result()}/stack")
         host.pause()
@@ -538,6 +553,31 @@ def test_a_seek_in_a_crowd_vouches_only_for_a_guest(make_lab, is_guest, outcome)
         assert (seek.result(), reads.outcomes()) == (16, {2: crowd})
         write.submit(WRITE, descriptor, 8)
         assert write.outcomes() == {outcome: 1}
+
+
+def test_in_a_crowd_another_threads_write_of_the_same_bytes_is_no_repetition(make_lab):
+    """It may be an append that the kernel has held back."""
+    lab = make_lab(hosts=2, size="4G", grace="60s", stale_window="60s")
+    (host, peer), crowd = lab.hosts, 1010
+    (peer.mount / "file").write_bytes(b"AAAAAAAA")
+    with opened(host.mount / "file", os.O_RDWR | os.O_DIRECT) as descriptor, ThreadPoolExecutor(1) as thread:
+        def write_once():
+            return ctypes.CDLL(None).pwrite(descriptor, b"CC", ctypes.c_size_t(2), ctypes.c_long(8))
+
+        grow(peer.mount / "file")
+        reads = Requests(crowd, 2)
+        writer = Path(f"/proc/self/task/{thread.submit(threading.get_native_id).result()}/stack")
+        host.pause()
+        try:
+            for _ in range(crowd):
+                reads.submit(READ, descriptor, 0)
+            first = thread.submit(write_once)
+            wait_until(lambda: "request_wait_answer" in writer.read_text(), "the write")
+        finally:
+            host.resume()
+        assert (first.result(), reads.outcomes()) == (-1, {2: crowd})
+        assert write_once() == -1
+        assert thread.submit(write_once).result() == 2
 
 
 @pytest.mark.parametrize("route", ["aio", "uring"])

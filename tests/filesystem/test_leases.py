@@ -3,6 +3,8 @@
 import errno
 import fcntl
 import os
+import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -10,11 +12,12 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from imitation import pass_to_a_target
 from mounted import (
     QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, doomed, fails_with, opened, pattern,
-    set_lock,
+    run, set_lock,
 )
-from processes import ROOT
+from processes import ROOT, program
 
 
 def test_a_second_writer_is_refused_and_told_who_holds_the_image(pair, here, there):
@@ -199,6 +202,7 @@ def test_a_target_with_no_locks_opens_an_image_that_has_just_been_cut(pair, here
         os.close(os.dup(source))  # which shows every host that size
         os.ftruncate(source, 4 * MiB)
         with opened(there / "image") as target:
+            pass_to_a_target(target)
             name_successor(pair, there / "image")
             assert os.lseek(target, 0, os.SEEK_END) == 4 * MiB
             os.pwrite(target, b"arrived", 0)
@@ -207,6 +211,7 @@ def test_a_target_with_no_locks_opens_an_image_that_has_just_been_cut(pair, here
 def test_a_host_cancels_only_its_own_name(pair, here, there):
     with opened(here / "image") as source, opened(there / "image") as target:
         os.pwrite(source, b"source", 0)
+        pass_to_a_target(target)
         name_successor(pair, there / "image")
         pair.atsfs("handoff", there / "image", "--here", "--cancel")
         os.lseek(target, 0, os.SEEK_END)
@@ -215,6 +220,25 @@ def test_a_host_cancels_only_its_own_name(pair, here, there):
         name_successor(pair, there / "image")
         pair.atsfs("handoff", here / "image", "--here", "--cancel")
         os.pwrite(target, b"target", 0)
+
+
+@pytest.mark.parametrize("executable, option, arrives", [
+    ("kvm", "-incoming", True), ("qemu-kvm", "--incoming", True), ("qemu-system-aarch64", "-incoming", True),
+    ("kvm", "-incoming-soon", False), ("qemu-backup", "-incoming", False), ("qemu-nbd", "-incoming", False)])
+def test_a_target_is_known_by_its_executable_even_after_an_upgrade(pair, here, there, tmp_path, executable, option, arrives):
+    target = "import os, sys; os.unlink(sys.executable); os.write(os.open(sys.argv[1], os.O_RDWR), b'target')"
+    with opened(here / "image") as source:
+        os.pwrite(source, b"source", 0)
+        name_successor(pair, there / "image")
+        run(shutil.copy(sys.executable, tmp_path / executable), "-ISc", target, there / "image", option, check=False)
+    assert (here / "image").read_bytes() == (b"target" if arrives else b"source")
+
+
+def test_the_command_that_gives_a_name_is_not_the_one_that_cancels_it(pair, here, tmp_path):
+    """An older daemon would give the name."""
+    (here / "image").touch()
+    run("strace", "-f", "-s999", "-o", tmp_path / "trace", program("atsfs"), "handoff", here / "image", "--here", "--cancel")
+    assert re.findall(r'command\\":\\"(\w*handoff)', (tmp_path / "trace").read_text()) == ["cancel_handoff"]
 
 
 def test_a_name_lets_no_copy_overwrite_a_running_guests_disk(pair, here, there):

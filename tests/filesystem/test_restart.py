@@ -17,6 +17,7 @@ import pytest
 from program import Program
 
 from lab_host import RESTART, device_number
+from imitation import pass_to_a_target
 from mounted import MiB, data_ranges, opened, pattern, run
 from processes import ROOT, free_port, is_running, program, wait_until
 from kernel_host import DAEMON, KernelHost
@@ -833,6 +834,7 @@ def test_a_source_with_no_locks_lets_go_for_good_across_restarts(new_lab, start_
     lab.atsfs("handoff", there, "--here", "--name-only")
     host.kill_daemon().start()
     with opened(there) as target:
+        pass_to_a_target(target)
         source.do("os.pwrite(image, b'flushed', MiB); os.fsync(image)")
         assert os.pread(target, 7, MiB) == b"flushed"
         os.pwrite(target, b"arrived", 0)

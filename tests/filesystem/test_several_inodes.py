@@ -258,6 +258,15 @@ def test_a_resumed_guest_shrinks_its_image(make_scene):
         assert qemu.answer() == "" and path.stat().st_size < before
 
 
+def test_an_old_reader_does_not_cost_a_new_program_its_truncate(make_scene):
+    scene = make_scene()
+    with doomed(scene.mount, os.O_RDONLY) as reader:
+        scene.fence(reader)
+        with opened(scene.mount, APPEND) as log:
+            os.write(log, b"BBBB")
+            assert ctypes.CDLL(None).ftruncate(log, ctypes.c_long(10)) == 0
+
+
 @known_issue("after a resume, a program's own truncate looks like the kernel's")
 def test_a_resumed_program_takes_back_its_own_growth(make_scene):
     scene = make_scene()

@@ -1,9 +1,11 @@
 """A guest whose disk has moved on gets errors for its reads: it would take the blocks for its own."""
 
+import contextlib
 import os
 
 import pytest
 
+from imitation import pass_to_a_target
 from mounted import MiB, opened
 from processes import ROOT
 from qemu_io import QemuIo
@@ -21,12 +23,14 @@ def guest(path, *options):
     return QemuIo(path, "raw", "off", "--nocache", *options)
 
 
+@contextlib.contextmanager
 def migrate_and_write(lab):
     image = lab.hosts[1].mount / "disk"
     lab.atsfs("handoff", image, "--here", "--name-only")
-    target = guest(image)
-    assert target.ask("write -q -P 2 0 64k") + target.ask("flush") == ""
-    return target
+    with opened(image) as target:
+        os.pwrite(pass_to_a_target(target), b"\2" * 65536, 0)
+        os.fsync(target)
+        yield
 
 
 @pytest.mark.parametrize("exported", [False, True])

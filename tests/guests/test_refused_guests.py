@@ -12,6 +12,7 @@ import pytest
 from guest import QmpError
 from lab_host import RESTART
 from machines import MOUNT, VHOST, Disk
+from imitation import pass_to_a_target
 from mounted import QEMU_WRITES, doomed, fails_with, opened, set_lock
 from processes import wait_until
 from test_resume import FLUSH, WRITE, evict_and_rejoin, resume
@@ -301,7 +302,7 @@ def test_a_source_that_its_successor_made_let_go_is_never_ended_and_never_writes
     source = wake_and_write(fleet, Disk(way, options="locking=off"))
     lab.atsfs("handoff", peer.mount / "disk", "--here", "--name-only")
     with opened(peer.mount / "disk") as target:
-        os.write(target, b"N" * 512)
+        os.write(pass_to_a_target(target), b"N" * 512)
     host.kill_daemon(RESTART).start()
     migrate_to_nowhere(source)
     try_to_run_on(source)

@@ -30,19 +30,6 @@ def test_syncfs_saves_a_write(cast):
     expect(peek(peer.mount / "file") == b"B", "the write is gone")
 
 
-@known_issue("a program that passes for QEMU appends at an old end")
-def test_an_append_by_a_program_named_like_qemu_keeps_a_peers_data(cast):
-    host, peer = cast.lab().hosts
-    ours, theirs = cast.program(host.mount, name="qemu-backup"), cast.program(peer.mount)
-    for name in "abcde":
-        (peer.mount / name).write_bytes(b"0" * 512)
-        ours.do(f"f = os.open('{name}', os.O_RDWR)")
-        theirs.do(f"with opened('{name}', os.O_WRONLY | os.O_APPEND) as f: os.write(f, b'P' * 512); os.fsync(f)")
-        ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)")
-        ours.do("os.close(f)")
-        expect(peek(peer.mount / name, 512) == b"P", "the peer's append is overwritten")
-
-
 @known_issue("a crash moves on no time that was set, and a write's is recorded only once a second")
 @pytest.mark.parametrize("change", ["os.utime(f, (1000, 1000))", "time.sleep(3); os.fchmod(f, 0o600)"])
 def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):

@@ -7,7 +7,6 @@ from bare_qemu import blockdev, drive
 from cast import NAMED_QEMU, comes_true, create, fence, name_successor, peek
 
 from known_issues import expect, known_issue
-from lab_host import RESTART
 from mounted import MiB, run
 from processes import wait_until
 
@@ -44,16 +43,6 @@ def test_a_guest_that_cannot_be_resumed_cannot_be_migrated(cast, locking):
     if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 10):
         target.writes("C", MiB)
     expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
-
-
-@known_issue("any new descriptor on the named host passes for the guest")
-def test_a_name_does_not_let_truncate_empty_a_running_guests_disk(cast):
-    lab = cast.lab()
-    here, there = images(lab)
-    writing(cast.qemu(blockdev(here, locking="off")))
-    name_successor(lab, there)
-    run("truncate", "-s", "0", there, check=False, timeout=120)
-    expect(peek(there, MiB) == b"A", "the disk is empty")
 
 
 @known_issue("a target is checked for later writers only when it takes QEMU's lock")
@@ -127,78 +116,3 @@ def test_a_guest_that_has_lost_a_disk_on_one_volume_is_not_resumed_on_another(ca
     assert taken.atsfs("resume", taken.hosts[0].mount, check=False).returncode == 1
     spared.atsfs("resume", spared.hosts[0].mount, check=False)
     expect(guest.ask("os.pwrite(f, b'C' * 4096, 0)") != 4096, "it writes again")
-
-
-@known_issue("a name is no obstacle to a reader")
-def test_a_reader_on_a_third_host_does_not_take_a_named_image(cast):
-    lab = cast.lab(hosts=3)
-    here, there, third = images(lab)
-    source = writing(cast.qemu(drive(here)))
-    name_successor(lab, there)
-    target = cast.target(drive(there), "-S")
-    target.qmp("migrate-set-capabilities", capabilities=[{"capability": "late-block-activate", "state": True}])
-    assert source.migrates_to(target)  # which has not claimed the image yet
-    cast.holder(third, "os.O_RDONLY").ask("set_lock(f, fcntl.F_RDLCK, QEMU_FORBIDS_WRITERS)")
-    target.qmp("cont")
-    expect(target.status() == "running", "the migration has completed, and the guest cannot run")
-
-
-@known_issue("a name is for one life of a host")
-def test_a_name_outlives_a_restart_of_the_named_host(cast):
-    lab = cast.lab()
-    here, there = images(lab)
-    source = writing(cast.qemu(blockdev(here, locking="off")))
-    name_successor(lab, there)
-    lab.hosts[1].kill_daemon(RESTART).start()
-    target = cast.target(blockdev(there, locking="off"))
-    assert source.migrates_to(target)
-    expect(target.writes("B", MiB), "the migrated guest cannot write")
-
-
-@known_issue("a takeover keeps the name that the dead host left")
-def test_a_dead_sources_name_does_not_fail_a_guest_on_a_third_host(cast):
-    lab = cast.lab(hosts=3)
-    here, there, third = images(lab)
-    writing(cast.qemu(blockdev(here, locking="off")))
-    name_successor(lab, there)
-    lab.hosts[0].kill()
-    lab.atsfs("evict", lab.hosts[2].mount, "h0")
-    expect(cast.qemu(blockdev(third, locking="off")).writes("B", MiB), "the new guest cannot write")
-
-
-@known_issue("a second name replaces that of a guest which has not written yet")
-def test_a_guest_whose_old_source_lingered_can_write_after_a_second_name(cast):
-    lab = cast.lab(hosts=3)
-    here, there, third = images(lab)
-    source = writing(cast.qemu(blockdev(here, locking="off")))
-    name_successor(lab, there)
-    guest = cast.target(blockdev(there, locking="off"))
-    assert source.migrates_to(guest)
-    lab.atsfs("handoff", third, "--here", "--name-only", check=False)
-    source.quit()
-    time.sleep(1)
-    expect(guest.writes("B", MiB), "the running guest cannot write")
-
-
-@known_issue("a lease stays marked as locked after the lock has gone")
-def test_a_tools_brief_lock_does_not_defeat_a_later_name(cast):
-    lab = cast.lab()
-    here, there = images(lab)
-    source = writing(cast.qemu(blockdev(here, locking="off")))
-    run("qemu-img", "resize", "-f", "raw", here, "1G", timeout=120)
-    writing(source)
-    name_successor(lab, there)
-    target = cast.target(blockdev(there, locking="off"))
-    assert source.migrates_to(target)
-    expect(target.writes("B", MiB), "the migrated guest cannot write")
-
-
-@known_issue("an unlock is answered before a slow release has ended")
-def test_a_migration_outlasts_slow_flushes(cast):
-    lab = cast.lab(grace="100s")
-    here, there = images(lab, "qcow2")
-    source = writing(cast.qemu(drive(here, "qcow2")))
-    target = cast.target(drive(there, "qcow2"))
-    lab.san.fault("slow", op="flush", delay="2500ms")
-    source.migrates_to(target)
-    expect(comes_true(lambda: "running" in (source.status(), target.status()), 5), "the guest runs nowhere")

@@ -7,8 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cast import abort_mount, comes_true, create, fence, name_successor, outcome
-from libvirt_host import LibvirtHost
+from cast import abort_mount, comes_true, fence, outcome
 
 from known_issues import expect, known_issue
 from lab_host import RESTART, Host, device_number, remove_witness
@@ -35,14 +34,6 @@ int clock_gettime(clockid_t id, struct timespec* time) {
   if (id == CLOCK_MONOTONIC || id == CLOCK_BOOTTIME) time->tv_sec -= *behind;
   return result;
 }
-"""
-
-DOMAIN = """
-<domain type='qemu'><name>guest</name><memory unit='MiB'>32</memory>
-  <os><type arch='x86_64' machine='pc'>hvm</type></os>
-  <devices><disk type='file' device='disk'><driver name='qemu' type='raw' cache='none'/>
-    <source file='{}/disk'/><target dev='vda' bus='virtio'/></disk></devices>
-</domain>
 """
 
 
@@ -223,28 +214,6 @@ def test_a_daemon_that_is_slow_to_stop_leaves_the_next_mount_alone(cast):
     expect(device_number(new.mount), "the second volume is unmounted")
 
 
-@known_issue("a name's minute is counted on from the heartbeats of a slot's last occupant")
-def test_a_name_holds_for_a_minute_although_its_host_has_just_restarted(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-
-    def field(name, *what):
-        return lab.json("inspect", lab.url, *what)["records"][0]["fields"][name]
-
-    time.sleep(15)
-    peer.kill_daemon(RESTART).start()  # which leaves a free slot with that many heartbeats
-    source = cast.holder(host.mount / "image").do(SAVE)
-    name_successor(lab, peer.mount / "image")
-    cast.holder(peer.mount / "image", "os.O_RDONLY")
-    beats = field("beats", "slot", host.name)
-    wait_until(lambda: field("beats", "slot", host.name) != beats, "the source to read the slots")
-    peer.kill_daemon(RESTART).start()
-    source.do("os.close(f)")
-    time.sleep(2)
-    left = field("successor_deadline", "lease", "/image") - field("beats", "slot", peer.name)
-    expect(left < 65, f"the name holds for {left} heartbeats more")
-
-
 @pytest.mark.alone
 @known_issue("requests that are held fill the table that a thread's exports share")
 def test_hundreds_of_held_exports_do_not_stop_another(cast):
@@ -262,19 +231,3 @@ def test_hundreds_of_held_exports_do_not_stop_another(cast):
     guests.has_answered(30)
     answer = outcome(reader, "os.pread(os.open('idle', os.O_RDONLY), 1, 0)")
     expect(answer != "no answer", "an idle export cannot be read")
-
-
-@known_issue("the hook asks that the source hold the image of a domain that is shut off")
-def test_libvirt_migrates_the_definition_of_a_domain_that_is_shut_off(cast):
-    lab = cast.lab(mount_options=["--subtype", "glusterfs"])
-    volume, definition = lab.directory / "vms", lab.directory / "guest.xml"
-    volume.mkdir()
-    create(lab.hosts[0].mount / "disk")
-    definition.write_text(DOMAIN.format(volume))
-    source, target = (cast.enter_context(LibvirtHost(host, volume)) for host in lab.hosts)
-    source.wait_until_ready()
-    target.wait_until_ready()
-    source.virsh("define", definition)
-    done = source.attempt("migrate", "--offline", "--persistent", "--undefinesource", "guest", target.uri)
-    expect("holds it" not in done.stderr, done.stderr)
-    assert done.returncode == 0, done.stderr

@@ -18,12 +18,12 @@ Result<int> run(Options options) {
     return fail(Code::invalid, "give --to HOST, --here or --cancel");
   }
   ASSIGN(uint64_t inode, file_at(options.image));
-  TRY(call_daemon(options.image, {{"command", "handoff"},
+  const bool cancels_one_name = options.cancel && !options.successor.empty();
+  TRY(call_daemon(options.image, {{"command", cancels_one_name ? "cancel_handoff" : "handoff"},
                                   {"inode", inode},
                                   {"to", options.successor},
-                                  {"cancel", options.cancel},
                                   {"name_only", options.name_only || options.cancel}}));
-  if (options.cancel && !options.successor.empty()) {
+  if (cancels_one_name) {
     say("{} is not kept for {} now.\n", options.image, options.successor);
   } else if (options.cancel) {
     say("{} has no named successor now.\n", options.image);
@@ -39,7 +39,8 @@ Action define(CLI::App& app) {
   CLI::Option* to =
       app.add_option("--to", options->successor, "The next host to write it")->type_name("HOST");
   app.add_flag("--name-only", options->name_only,
-               "Release it only when that host first writes, as a migration without locks needs. "
+               "Release it only when a QEMU with -incoming first writes there, as a migration "
+               "without locks needs. "
                "An image that QEMU has locked is never released early");
   app.add_flag("--here", options->here, "The next is this host")->excludes(to);
   app.add_flag("--cancel", options->cancel,

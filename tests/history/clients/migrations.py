@@ -95,7 +95,7 @@ class MigratingGuestWithoutLocks(MultiHostUser):
                 GuestIo(source, self.choices, self.settings.pace).run(10, self.stopped)
                 with contextlib.ExitStack() as other:
                     mount = self.mount(but=source.mount.recorder.host)
-                    target = self.start(other, mount, path)
+                    target = self.start(other, mount, path).as_a_target()
                     if arrived := self.move(source, target, other):
                         source, ended = arrived, running.pop_all()
                         running.push(other.pop_all())
@@ -125,7 +125,7 @@ class MigratingGuestWithoutLocks(MultiHostUser):
             old.take()
             return None
         if reopens:  # as under -drive
-            target = qemu.enter_context(target.reopen(os.O_RDWR | os.O_DIRECT))
+            target = qemu.enter_context(target.reopen(os.O_RDWR | os.O_DIRECT)).as_a_target()
             new = GuestIo(target, self.choices, self.settings.pace)
         target.find_end()
         new.verify()

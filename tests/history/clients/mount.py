@@ -12,10 +12,10 @@ import mmap
 import os
 import struct
 import subprocess
-import sys
 
 from history.clients import stamps
 from history.clients.relay import CHANGED_READ, built
+from imitation import executable, pass_to_a_target
 from processes import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
@@ -198,13 +198,19 @@ class Image(contextlib.AbstractContextManager):
     @contextlib.contextmanager
     def in_a_qemu(self):
         """A guest is known by the process that locks byte 100, so each needs one of its own."""
-        command = [sys.executable, "-IS", "-c", QEMU, str(self.descriptor)]
+        command = [executable(), "-IS", "-c", QEMU, str(self.descriptor)]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         with subprocess.Popen(command, pass_fds=[self.descriptor], **pipes) as qemu:
             with self._request("start_qemu"):
                 if code := int(qemu.stdout.readline()):
                     raise OSError(code, "cannot lock byte 100")
             yield self
+
+    def as_a_target(self):
+        """Only a QEMU with -incoming can use a name."""
+        with self._request("start_qemu"):
+            pass_to_a_target(self.descriptor)
+        return self
 
     def depart(self):
         """The source's half of a migration by QEMU's locks. To the record it is a close."""

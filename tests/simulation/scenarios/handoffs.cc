@@ -1,5 +1,6 @@
 // A handoff that has succeeded keeps third hosts out, whatever becomes of its source (P4), and not
 // for longer than a dead host's image may be kept from them (P5).
+#include "image/image.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
 
@@ -9,12 +10,12 @@ namespace {
 constexpr size_t source = 0, successor = 1, third = 2;
 
 // As under libvirt: QEMU has locked the image, and the destination names itself.
-FileId begin_migration(Stage& stage) {
+CheckedFile& begin_migration(Stage& stage) {
   CheckedFile& image = stage.create(source, "image");
   stage.must(image.set_access(Access::exclusive));
   stage.populate(image, 0, 1);
   stage.must(stage.client(successor).handoff(image.id(), "h1", HandoffMode::name_only));
-  return image.id();
+  return image;
 }
 
 void lose(Stage& stage, size_t host) {
@@ -63,6 +64,46 @@ SCENARIO(a_name_runs_out_although_nobody_asks_for_the_image) {
   const Duration death = stage.cluster.world().elapsed();
   lose(stage, source);
   require_third_gets_it_by(stage, death + stage.window() + 1min);
+  stage.finish();
+}
+
+SCENARIO(no_reader_slips_in_between_release_and_claim) {
+  Stage stage(small_cluster(seed, 3));
+  CheckedFile& image = begin_migration(stage);
+  auto require_backup_is_kept_out = [&](size_t host) {
+    CheckedFile& backup = stage.open(host, "image");
+    backup.handle().set_program(Program::qemu_img);
+    require(failed_with(stage.cluster.run(backup.set_access(Access::shared)), Code::busy), "P4",
+            "a reader took an image that was handed off");
+  };
+  stage.must(image.set_access(Access::shared));  // QEMU unlocks byte 101 first
+  require_backup_is_kept_out(source);
+  stage.must(image.set_access(Access::none));
+  for (size_t host : {source, successor, third}) require_backup_is_kept_out(host);
+  stage.must(stage.open(successor, "image").set_access(Access::exclusive), "P4");
+  stage.finish();
+}
+
+// The source has not read the slots since the successor's restart, into a slot that has beaten
+// long.
+SCENARIO(a_name_lasts_no_longer_for_a_restart_just_before_the_release) {
+  Stage stage(small_cluster(seed, 3));
+  auto restart = [&] {
+    stage.faults.crash(stage.life(successor));
+    stage.mount(successor);
+  };
+  stage.cluster.run_for(5min);
+  restart();
+  CheckedFile& image = begin_migration(stage);
+  stage.cluster.machine(successor).mount.inherited_files.push_back({image.id()});
+  const Peer& own = image.handle().image().context().registry.peer(
+      stage.life(source).volume().incarnation().slot);
+  stage.wait_until([&, beats = own.record.beats] { return own.record.beats > beats; },
+                   "the source beats");
+  stage.cluster.run_for(20ms);
+  restart();
+  stage.close(image);
+  require_third_gets_it_by(stage, stage.cluster.world().elapsed() + 65s);
   stage.finish();
 }
 

@@ -11,8 +11,8 @@ namespace {
 using enum san::Effect;
 using enum HandoffMode;
 
-CheckedFile& start_qemu(Stage& stage, size_t host) {
-  CheckedFile& image = stage.open(host, "image").open_for_writing();
+CheckedFile& start_qemu(Stage& stage, size_t host, Program program = Program::incoming_guest) {
+  CheckedFile& image = stage.open(host, "image").open_for_writing(program);
   stage.must(image.read(0, KiB));
   return image;
 }
@@ -80,6 +80,81 @@ SCENARIO(only_a_named_hosts_new_handle_makes_a_source_let_go) {
   stage.must(source.set_access(Access::exclusive));
   require_source_stays(target, "under a lock, a target's");
   stage.finish();
+}
+
+SCENARIO(a_name_lets_in_no_program_but_an_incoming_guest) {
+  Silence stage(seed, 2);
+  CheckedFile& source = start_guest(stage);
+  name(stage, 1, source, "h1");
+  for (Program program :
+       {Program::unknown, Program::other, Program::qemu_img, Program::qemu_tool, Program::guest}) {
+    require_refused(stage, start_qemu(stage, 1, program), "a stranger's");
+    stage.must(source.write(0, page_bytes), "P4");
+  }
+  stage.must(start_qemu(stage, 1).write(0, page_bytes), "migration");
+  stage.finish();
+}
+
+SCENARIO(a_source_lets_go_although_a_tool_once_locked_its_image) {
+  for (bool closes : {false, true}) {
+    Silence stage(seed, 2);
+    CheckedFile &source = start_guest(stage), &tool = start_qemu(stage, 0, Program::qemu_img);
+    stage.must(tool.set_access(Access::exclusive));
+    if (closes) stage.close(tool);
+    if (!closes) stage.must(tool.set_access(Access::none));
+    name(stage, 1, source, "h1");
+    stage.must(start_qemu(stage, 1).write(0, page_bytes), "migration");
+    stage.finish();
+  }
+}
+
+// The guest has moved, and not written since. Its old QEMU still has the lease.
+SCENARIO(a_second_name_waits_for_the_end_of_the_first_source) {
+  Silence stage(seed, 3);
+  CheckedFile& first = start_guest(stage);
+  const FileId image = first.id();
+  name(stage, 1, first, "h1");
+  CheckedFile& second = start_qemu(stage, 1);
+  const Status named = stage.cluster.run(stage.client(2).handoff(image, "h2", name_only));
+  stage.close(first);
+  if (!named) name(stage, 2, second, "h2");
+  CheckedFile& third = start_qemu(stage, 2);
+  stage.must(second.write(0, page_bytes), "migration");
+  stage.cluster.run_for(3s);
+  stage.must(third.write(0, page_bytes), "migration");
+  stage.finish();
+}
+
+SCENARIO(a_name_passes_through_restarts_before_its_target_starts) {
+  for (bool is_cancelled : {false, true}) {
+    Silence stage(seed, 2);
+    CheckedFile& source = start_guest(stage);
+    name(stage, 1, source, "h1");
+    for (int restart = 0; restart < 3; ++restart) {
+      stage.cluster.run_for(4min);
+      stage.cluster.machine(1).mount.earlier_lives.push_back(stage.life(1).volume().incarnation());
+      stage.faults.crash(stage.life(1));
+      stage.mount(1);
+    }
+    if (is_cancelled) stage.must(stage.life(0).volume().cancel_handoff(source.id(), "h1"));
+    CheckedFile& target = start_qemu(stage, 1);
+    if (is_cancelled) require_refused(stage, target, "a cancelled target's");
+    if (!is_cancelled) stage.must(target.write(0, page_bytes), "migration");
+    stage.finish();
+  }
+}
+
+// Nobody is left to cancel it.
+SCENARIO(a_guest_that_is_started_on_a_third_host_outwaits_a_dead_sources_name) {
+  for (Duration copying : {0s, 90s}) {
+    Silence stage(seed, 3);
+    name(stage, 1, start_guest(stage), "h1");
+    stage.cluster.run_for(copying);
+    stage.faults.crash(stage.victim);
+    stage.cluster.run_for(2s);
+    stage.must(start_qemu(stage, 2, Program::guest).write(0, page_bytes), "restart");
+    stage.finish();
+  }
 }
 
 SCENARIO(a_source_that_has_let_go_stays_out_though_its_target_dies) {

@@ -24,7 +24,7 @@ class CheckedFile {
   // For reads, writes and syncs from now on. Else the seed chooses for each.
   void use_thread(ThreadId thread) { front_end_.fixed_thread = thread; }
 
-  CheckedFile& open_for_writing();
+  CheckedFile& open_for_writing(Program program = Program::incoming_guest);
 
   Task<Status> read(uint64_t offset, uint64_t length);
   Task<Status> seek_data(uint64_t offset);

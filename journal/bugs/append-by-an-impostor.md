@@ -1,0 +1,16 @@
+# A program that passed for QEMU appended over a peer's data
+
+Lost data. **Fixed,** but for one case in the README. Found by the review of c8361e0.
+
+**How it showed.** A program named `qemu-backup` appended a sector with `RWF_APPEND` after a peer had, and overwrote the peer's.
+
+**Cause.** QEMU's whole sectors, seeks and truncates are trusted, and a name or a lock made a program QEMU. Also, a write with the offset and bytes of one that had been interrupted was taken for its repetition, though it might be an append that this had overtaken.
+
+**Fix.** That trust goes by the executable. A write that was interrupted in a crowd, where alone it can overtake an append, can be repeated only by its own thread.
+A thread's own asynchronous append is still taken for it. The two requests are alike in every field, and to refuse both would fail rightful writes on a busy host.
+
+**Test.** `test_an_append_by_a_program_named_like_qemu_keeps_a_peers_data`, where the peer's sector is gone without the fix, and `test_in_a_crowd_another_threads_write_of_the_same_bytes_is_no_repetition`.
+
+**Cost.** A QEMU whose executable has another name, or that the daemon cannot see, may get `EINTR` after a peer has changed its image's size, which `aio=native` passes to the guest.
+
+**Attacks.** None yet.
