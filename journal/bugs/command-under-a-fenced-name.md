@@ -1,6 +1,6 @@
 # A command let in the writes of a fenced host or a fenced `evict`
 
-P3 was broken. Fixed, except across a reboot. Found by the review of c8361e0.
+P3 was broken. Fixed. Found by the review of c8361e0.
 
 **How it showed.** On an array that admits by name, `atsfs status` registered under the name of a program that had been
 taken over, and that program's delayed writes landed on fsynced data. Also, any user could block all commands by binding
@@ -14,8 +14,8 @@ taken. A daemon's first ISID still follows from its host name: LIO would shut ou
 cannot work it out after a reboot, and a joiner's test of its commands' name stays.
 
 **Test.** `test_a_command_under_a_fenced_hosts_name_lets_no_write_in` sees the writes land without the fix, and
-`test_commands_of_one_name_register_one_at_a_time` sees the second command run. `test_nor_does_it_after_a_reboot` shows
-what is open.
+`test_commands_of_one_name_register_one_at_a_time` sees the second command run. `test_nor_does_it_after_a_reboot` failed until
+the following was added, which nobody has attacked yet. The bindings are kept under `/var/lib`, and synced before the session writes, so they outlast a reboot. That costs a sync of the local disk at each name's first login.
 
 **Cost.** With `--initiator-name`: root; one more login at each join and command; commands wait for each other or read
 through the daemon; and where only `NAME` is admitted, commands that write are refused beside a daemon. The control

@@ -106,9 +106,8 @@ def reboot(host):
     lock.unlink()
 
 
-@known_issue("what a name has left on its way is forgotten at a reboot")
 def test_nor_does_it_after_a_reboot(make_lab):
-    expect(not lets_a_late_write_in_by_a_command(make_lab, reboot), "a fenced host's write landed")
+    assert not lets_a_late_write_in_by_a_command(make_lab, reboot)
 
 
 def test_commands_of_one_name_register_one_at_a_time(make_lab):
@@ -189,10 +188,8 @@ def test_a_name_does_not_move_to_another_portal(make_lab, options, end):
     assert not lets_a_late_write_in_by_another_portal(make_lab, options, end)
 
 
-@known_issue("what a name has left on its way is forgotten at a reboot")
 def test_nor_does_a_given_name_after_a_reboot(make_lab):
-    expect(not lets_a_late_write_in_by_another_portal(make_lab, NAMED, reboot),
-           "a fenced host's write landed")
+    assert not lets_a_late_write_in_by_another_portal(make_lab, NAMED, reboot)
 
 
 @known_issue("which portal group an address led to is forgotten between two lives")

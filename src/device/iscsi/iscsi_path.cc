@@ -20,7 +20,7 @@ Task<Status> IscsiPath::connect_within(Duration limit) {
     has_chosen_name_ = status.has_value();
   }
   if (status && login_->lock && login_->may_write) {
-    status = login_->lock->bind(login_->seat, *login_);
+    status = co_await login_->lock->bind(loop_, login_->seat, *login_);
   }
   if (!status) disconnect();
   co_return status;

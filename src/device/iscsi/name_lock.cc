@@ -11,12 +11,30 @@
 #include <map>
 #include <set>
 
+#include "device/kernel/blocking_calls.h"
+
 namespace atsfs {
 namespace {
 
-std::string path_of(const std::string& name, const std::string& lun) {
+std::string path_of(std::string_view top, const std::string& name, const std::string& lun) {
   const std::string both = name + '\0' + lun;
-  return fmt::format("/run/atsfs/names/{:016x}", XXH3_64bits(both.data(), both.size()));
+  return fmt::format("{}/atsfs/names/{:016x}", top, XXH3_64bits(both.data(), both.size()));
+}
+
+FileDescriptor open_under(const std::string& top, const std::string& path) {
+  // If either fails, opening the file tells.
+  mkdir((top + "/atsfs").c_str(), 0711);
+  mkdir((top + "/atsfs/names").c_str(), 0700);
+  return FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+}
+
+// With the names that lead to it.
+int sync_bindings(const std::string& path) {
+  for (const char* each : {path.c_str(), "/var/lib/atsfs/names", "/var/lib/atsfs", "/var/lib"}) {
+    const FileDescriptor file(open(each, O_RDONLY | O_CLOEXEC));
+    if (!file || fsync(file.number()) != 0) return errno;
+  }
+  return 0;
 }
 
 }  // namespace
@@ -25,26 +43,25 @@ Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const 
                                                  const std::string& mountpoint) {
   // A daemon's next incarnation has it from the last, so that no command comes between them.
   static std::map<std::string, std::weak_ptr<NameLock>> of_this_process;
-  const std::string path = path_of(name, lun);
+  const std::string path = path_of("/run", name, lun);
   if (auto held = of_this_process[path].lock()) return held;
 
-  // If either fails, opening the file tells.
-  mkdir("/run/atsfs", 0711);
-  mkdir("/run/atsfs/names", 0700);
   auto lock = std::make_shared<NameLock>();
-  lock->path_ = path;
-  lock->file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-  const int file = lock->file_.number();
-  if (!lock->file_ || flock(file, LOCK_EX | LOCK_NB) != 0) {
+  lock->lock_ = open_under("/run", path);
+  const int file = lock->lock_.number();
+  if (!lock->lock_ || flock(file, LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return fail(Code::busy, "it holds {}", path);
     return fail(Code::denied, "cannot lock {}: {}; --initiator-name needs root", path,
                 std::strerror(errno));
   }
-  if (pread(file, &lock->bindings_, sizeof bindings_, 0) < 0 ||
-      ftruncate(file, sizeof bindings_) != 0 ||
-      pwrite(file, mountpoint.data(), mountpoint.size(), sizeof bindings_) !=
-          std::ssize(mountpoint)) {
+  if (ftruncate(file, 0) != 0 ||
+      pwrite(file, mountpoint.data(), mountpoint.size(), 0) != std::ssize(mountpoint)) {
     return fail_with_errno(Code::io, "cannot write {}", path);
+  }
+  lock->path_ = path_of("/var/lib", name, lun);
+  lock->file_ = open_under("/var/lib", lock->path_);
+  if (!lock->file_ || pread(lock->file_.number(), &lock->bindings_, sizeof bindings_, 0) < 0) {
+    return fail_with_errno(Code::io, "cannot use {}", lock->path_);
   }
   of_this_process[path] = lock;
   return lock;
@@ -52,10 +69,11 @@ Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const 
 
 std::optional<std::string> NameLock::mountpoint_of_holder(const std::string& name,
                                                           const std::string& lun) {
-  const FileDescriptor file(open(path_of(name, lun).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  const FileDescriptor file(
+      open(path_of("/run", name, lun).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   if (!file || flock(file.number(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
   std::array<char, PATH_MAX> text;
-  const ssize_t bytes = pread(file.number(), text.data(), text.size(), sizeof bindings_);
+  const ssize_t bytes = pread(file.number(), text.data(), text.size(), 0);
   if (bytes <= 0) return std::nullopt;
   return std::string(text.data(), bytes);
 }
@@ -128,13 +146,24 @@ std::optional<uint64_t> NameLock::bound_session_id(size_t seat) const {
   return bindings_[seat].session_id;
 }
 
-Status NameLock::bind(size_t seat, const IscsiLogin& login) {
-  Binding& binding = bindings_.at(seat) = {portal_id(login), login.session_id, login.lun};
+Task<Status> NameLock::bind(EventLoop& loop, size_t seat, const IscsiLogin& login) {
+  Binding binding{portal_id(login), login.session_id, login.lun};
   login.portal.copy(binding.address.data(), sizeof(Text));
   login.target.copy(binding.target.data(), sizeof(Text));
   login.initiator.copy(binding.initiator.data(), sizeof(Text));
   login.chap_user.copy(binding.chap_user.data(), sizeof(Text));
-  return save(seat);
+  if (is_durable_[seat] && bindings_.at(seat) == binding) co_return ok();
+  bindings_.at(seat) = binding;
+  is_durable_[seat] = false;
+  CO_TRY(save(seat));
+  // A slow local disk must not hold up the heartbeat.
+  BlockingCalls calls(loop);
+  const auto error = std::make_shared<int>();
+  const std::function<void()> sync = [error, path = path_] { *error = sync_bindings(path); };
+  co_await calls.run(sync);
+  if (*error) co_return fail(Code::io, "cannot write {}: {}", path_, std::strerror(*error));
+  is_durable_[seat] = bindings_[seat] == binding;
+  co_return ok();
 }
 
 void NameLock::unbind(size_t seat) {

@@ -6,7 +6,8 @@
 // Invariants:
 // - One process of the machine has it at a time, and only root can take it.
 // - A *seat* is the number in a session's name. From a writer's login until somebody has shown that
-//   nothing of that session is left, the lock's file binds the seat to that portal and ISID.
+//   nothing of that session is left, a file that outlasts a reboot binds the seat to that portal
+//   and ISID.
 #pragma once
 
 #include <array>
@@ -16,7 +17,9 @@
 #include <string>
 #include <vector>
 
+#include "base/event_loop.h"
 #include "base/file_descriptor.h"
+#include "base/task.h"
 #include "device/iscsi/address.h"
 
 namespace atsfs {
@@ -42,7 +45,7 @@ class NameLock {
   const std::string& file() const { return path_; }
 
   std::optional<uint64_t> bound_session_id(size_t seat) const;
-  Status bind(size_t seat, const IscsiLogin& login);
+  Task<Status> bind(EventLoop& loop, size_t seat, const IscsiLogin& login);
   void unbind(size_t seat);
 
  private:
@@ -53,14 +56,17 @@ class NameLock {
     uint64_t portal = 0, session_id = 0;
     int64_t lun = 0;
     Text address{}, target{}, initiator{}, chap_user{};
+
+    bool operator==(const Binding&) const = default;
   };
 
   Status save(size_t seat) const;
 
   std::string path_;
-  FileDescriptor file_;  // the bindings, and then the mountpoint
+  FileDescriptor lock_;  // which holds the mountpoint
+  FileDescriptor file_;  // the bindings
   std::array<Binding, max_seats> bindings_{};
-  std::bitset<max_seats> dealt_;
+  std::bitset<max_seats> dealt_, is_durable_;
 };
 
 }  // namespace atsfs
