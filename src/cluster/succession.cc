@@ -21,6 +21,27 @@ uint64_t place_of(const HostSession& session, const HostIdentity& identity) {
   return XXH3_64bits(text.data(), text.size());
 }
 
+// Once a slot has been reused, only an event tells this LUN from a copy on which that life ended
+// sooner, or never began.
+enum class Ending { farewell, takeover, unknown, not_on_this_lun };
+
+// `known` has what that life knew of itself, and the time of its farewell if it had begun one.
+Task<Ending> find_ending(HostSession& session, EventRecord known) {
+  Claim<EventRecord> event(session, session.geometry().event(known.victim), Lane::control);
+  const Status loaded = co_await event.load();
+  const bool said_farewell = known.time != WallTime{};
+  if (!loaded || event->victim.number > known.victim.number) co_return Ending::unknown;
+  if (event->victim != known.victim)
+    co_return said_farewell ? Ending::not_on_this_lun : Ending::unknown;
+  if (event->is_farewell())
+    co_return event->time == known.time ? Ending::farewell : Ending::not_on_this_lun;
+  // Without Feature::stale_guests.
+  if (event->victim_key == 0) co_return said_farewell ? Ending::unknown : Ending::takeover;
+  const bool is_ours =
+      event->victim_key == known.victim_key && event->victim_beats >= known.victim_beats;
+  co_return is_ours ? Ending::takeover : Ending::not_on_this_lun;
+}
+
 }  // namespace
 
 Succession::Succession(HostSession& session, Registry& registry, LastingMemory* memory)
@@ -48,15 +69,30 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
   Claim<SlotRecord> slot(session_, session_.geometry().slot(record_.life().slot), Lane::control);
   const Status loaded = co_await slot.load();
   CO_TRY(session_.alive());
-  if (!loaded) {
-    break_lineage(loaded.error().message);
-  } else if (is_another_history(slot)) {
+  const bool has_left = record_.farewell != 0 && slot->state == SlotState::left;
+  Ending ending = !loaded ? Ending::unknown : has_left ? Ending::farewell : Ending::takeover;
+  // A rescue slot is left with no event.
+  const bool is_a_hosts = record_.slot < session_.geometry().host_slots;
+  const bool is_reused = slot->number > record_.number && is_a_hosts;
+  const bool was_leaving = record_.farewell != 0 && !has_left;
+  if (loaded && (is_reused || was_leaving) && !is_another_history(slot)) {
+    const EventRecord known{.victim = record_.life(),
+                            .time = WallTime(WallTime::duration(record_.farewell)),
+                            .victim_key = record_.key,
+                            .victim_beats = record_.beats};
+    ending = Ending::farewell;
+    if (guard("reused_slot_needs_a_farewell")) ending = co_await find_ending(session_, known);
+    CO_TRY(session_.alive());
+    if (!is_reused && ending != Ending::farewell) ending = Ending::takeover;  // its slot is proof
+  }
+  if (ending == Ending::unknown) {
+    break_lineage(loaded ? "its slot has been reused" : loaded.error().message);
+  } else if (is_another_history(slot) || ending == Ending::not_on_this_lun) {
     spdlog::warn("this LUN is older than when {} last used it: it is a clone, or was rolled back",
                  identity_.name);
     begin_history();
   } else {
-    const bool has_left = co_await has_left_in_order(slot.record());
-    owes_writes_ = !has_left;
+    owes_writes_ = ending == Ending::takeover;
   }
   co_return session_.alive();
 }
@@ -67,18 +103,6 @@ bool Succession::is_another_history(const Claim<SlotRecord>& slot) const {
   if (slot.version() < record_.version || slot->number < record_.number) return true;
   return slot->number == record_.number &&
          (slot->key != record_.key || slot->beats < record_.beats);
-}
-
-// A slot that is left is free at once. Once it is reused, only the farewell tells this LUN from a
-// clone on which that life was taken over, or never began.
-Task<bool> Succession::has_left_in_order(const SlotRecord& slot) {
-  if (record_.farewell == 0) co_return false;
-  if (slot.number == record_.number && slot.state == SlotState::left) co_return true;
-  if (!guard("reused_slot_needs_a_farewell")) co_return true;
-  Claim<EventRecord> event(session_, session_.geometry().event(record_.life()), Lane::control);
-  const Status loaded = co_await event.load();
-  co_return loaded && event->is_farewell() && event->victim == record_.life() &&
-      event->time.time_since_epoch().count() == record_.farewell;
 }
 
 Task<Status> Succession::inherit(Incarnation victim) {

@@ -65,7 +65,6 @@ class Succession {
   };
 
   bool is_another_history(const Claim<SlotRecord>& slot) const;
-  Task<bool> has_left_in_order(const SlotRecord& slot);
   Task<Status> send_saved_writes();
   Task<Status> send(Piece piece);
   void begin_history();

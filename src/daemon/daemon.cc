@@ -10,7 +10,7 @@
 #include "daemon/lun_commands.h"
 #include "daemon/readings.h"
 #include "daemon/resume.h"
-#include "machine/mount_table.h"
+#include "machine/stopped_guests.h"
 
 namespace atsfs {
 namespace {
@@ -145,6 +145,7 @@ Task<Status> Daemon::start() {
   watching_caps_.spawn(cap_watch_.run());
   mount_pins_.note_mounted(options_.mountpoint);
   keep_trying([this] { return open_control_socket(); });
+  trying_.spawn(watch_stopped_guests());
   co_return ok();
 }
 
@@ -152,6 +153,7 @@ Status Daemon::open_control_socket() {
   ASSIGN(MountEntry mount, find_mount(options_.mountpoint));
   TRY(make_own_directory(runtime_root(mount.owner)));
   TRY(make_own_directory(mount.control_socket().parent_path()));
+  mount_ = mount;
   return control_.listen(mount.control_socket());
 }
 
@@ -169,10 +171,34 @@ Task<> Daemon::try_until_done(std::function<Status()> attempt) {
   }
 }
 
+// To other hosts, and to this machine's other volumes. False if there is no more to say.
+bool Daemon::announce_stopped_guests() {
+  std::vector<FileId> files;
+  std::set<Process> guests;
+  for (const StoppedDisk& disk : stopped_disks()) {
+    if (!disk.is_guests) continue;
+    files.push_back(disk.file);
+    guests.insert(disk.process);
+  }
+  if (mount_) list_stopped_guests(*mount_, guests);
+  return !volume()->announce_stopped_guests(files) || !files.empty();
+}
+
+// A guest that has lost a lease is stopped before the next life begins, so a life that has found
+// none need not look again.
+Task<> Daemon::watch_stopped_guests() {
+  for (Incarnation without_any; !stopping_;) {
+    const Incarnation life = volume()->incarnation();
+    if (life != without_any && !announce_stopped_guests()) without_any = life;
+    co_await stop_requested_.wait_for(gap_between_attempts);
+  }
+}
+
 Task<Status> Daemon::stay_joined() {
   auto end_its_locks = [this](Incarnation fenced) {
     for (const auto& service : services_) service->note_fence();
     for (const auto& [file, locks] : locks_) locks.lock()->drop_life(fenced);
+    if (mount_ && !stopping_) announce_stopped_guests();
   };
   auto begin_anew = [this] {
     save_lives(saved_state_.records(RecordKind::lives), {}, volume()->incarnation());

@@ -17,6 +17,7 @@
 #include "daemon/control_server.h"
 #include "daemon/rejoiner.h"
 #include "guest/host.h"
+#include "machine/mount_table.h"
 
 namespace atsfs {
 
@@ -73,6 +74,8 @@ class Daemon final : public Host {
   Task<Status> start();
   Status open_control_socket();
   Task<> try_until_done(std::function<Status()> attempt);
+  bool announce_stopped_guests();
+  Task<> watch_stopped_guests();
   Task<Status> stay_joined();
   Task<Status> shut_down();
 
@@ -89,6 +92,7 @@ class Daemon final : public Host {
   ControlServer control_;
   std::vector<std::unique_ptr<Service>> services_;
   size_t started_services_ = 0;
+  std::optional<MountEntry> mount_;  // once the control socket is open
   asio::signal_set signals_;
   int signals_seen_ = 0;
   bool stopping_ = false;

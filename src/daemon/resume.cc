@@ -20,6 +20,28 @@ struct Guest {
   }
 };
 
+// What a trial ends with if it finds nothing wrong.
+constexpr std::string_view only_tried = "it was only tried";
+Task<Status> end_trial() { co_return fail(Code::not_ready, "{}", only_tried); }
+
+// Each of the `rows` names a guest, as describe() does.
+std::map<Process, Json> by_process(const Result<std::vector<Json>>& rows) {
+  std::map<Process, Json> found;
+  for (const Json& row : rows.value_or(std::vector<Json>())) {
+    found[{field<int32_t>(row, "process").value_or(0), field<uint64_t>(row, "birth").value_or(0)}] =
+        row;
+  }
+  return found;
+}
+
+// From what another volume's trial has said of it.
+Refusal hindrance(const Guest& guest, const Json& row) {
+  const bool is_final = field<std::string>(row, "state") == "refused";
+  return {guest.disks.front().file,
+          {is_final ? Code::superseded : Code::not_ready,
+           field<std::string>(row, "problem").value_or("")}};
+}
+
 // A host that has just come back from a stall may not yet know that it was fenced.
 Task<Result<std::shared_ptr<Volume>>> joined_volume(Host& host) {
   const Instant deadline = host.loop().now() + longest_wait_for_rejoin;
@@ -34,7 +56,7 @@ Task<Result<std::shared_ptr<Volume>>> joined_volume(Host& host) {
 }
 
 // Nothing waits before Volume::resume() has the handles, so none can have been closed.
-Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
+Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest, bool is_a_trial) {
   std::vector<Handle*> handles;
   for (StoppedDisk& disk : guest.disks) {
     const Result<Handle*> handle = disk.attach(volume);
@@ -46,6 +68,7 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
     }
   }
   const LastCheck is_welcome = [&](Handle& handle) {
+    if (is_a_trial) return end_trial();
     return check_welcome(*volume, handle, host.locks(handle.id()));
   };
   guest.refusal = co_await volume->resume(std::move(handles), is_welcome, guest.refusal);
@@ -55,6 +78,7 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest) {
   for (StoppedDisk& disk : guest.disks) {
     if (disk.conclude) disk.conclude(guest.refusal);
   }
+  if (guest.refusal && guest.refusal->error.message == only_tried) guest.refusal.reset();
 }
 
 Task<Json> describe(Volume& volume, Process process, const Guest& guest, bool was_tried) {
@@ -88,6 +112,9 @@ class ResumeCommand {
   Task<Result<Json>> run(Json request) {
     CO_ASSIGN(const bool only_list, field<bool>(request, "list"));
     const Result<uint64_t> inode = field<uint64_t>(request, "inode");
+    const auto on_trial = by_process(field<std::vector<Json>>(request, "trial"));
+    const auto hindered = by_process(field<std::vector<Json>>(request, "hindered"));
+    const bool is_a_trial = !on_trial.empty();
     auto permit = co_await running_.acquire();
     std::shared_ptr<Volume> volume = host_.volume();
     if (!only_list) {
@@ -97,18 +124,23 @@ class ResumeCommand {
     std::map<Process, Guest> guests;
     for (StoppedDisk& disk : list_()) guests[disk.process].disks.push_back(std::move(disk));
     std::erase_if(guests, [&](const auto& entry) {
+      if (is_a_trial) return !on_trial.contains(entry.first);
       return std::ranges::none_of(entry.second.disks, [&](const StoppedDisk& disk) {
         return disk.is_suspended && (!inode || disk.file.inode_number() == *inode);
       });
     });
     if (!only_list) {
       TaskGroup resuming(host_.loop());
-      for (auto& [process, guest] : guests) resuming.spawn(resume(host_, volume, guest));
+      for (auto& [process, guest] : guests) {
+        if (const auto row = hindered.find(process); row != hindered.end())
+          guest.refusal = hindrance(guest, row->second);
+        resuming.spawn(resume(host_, volume, guest, is_a_trial));
+      }
       (void)co_await resuming.join();
     }
     Json all = Json::array();
     for (const auto& [process, guest] : guests) {
-      all.push_back(co_await describe(*volume, process, guest, !only_list));
+      all.push_back(co_await describe(*volume, process, guest, !only_list && !is_a_trial));
     }
     co_return all;
   }

@@ -46,6 +46,13 @@ Task<Result<Json>> cancel_handoff(Daemon* daemon, Json request) {
   co_return Json::object();
 }
 
+Task<Result<Json>> forget_lost_guests(Daemon* daemon, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->forget_stranded_guests(FileId::from_inode_number(inode)));
+  co_return Json::object();
+}
+
 // `source` is the guest's host, or empty for any other. Only there can its guest be asked about,
 // but a takeover also ends its lease, and only a resume brings that back.
 Task<Status> check_source(Daemon* daemon, FileId file, std::string source) {
@@ -115,6 +122,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   daemon.add_command("handoff", std::bind_front(handoff, &daemon));
   daemon.add_command("cancel_handoff", std::bind_front(cancel_handoff, &daemon));
+  daemon.add_command("forget_lost_guests", std::bind_front(forget_lost_guests, &daemon));
   daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("evict", std::bind_front(evict, &daemon));

@@ -12,17 +12,18 @@ std::string name_of_record(const std::string& path) {
 
 Result<ExportRecord> parse_record(const std::string& text) try {
   const Json json = Json::parse(text);
-  ExportRecord record{
-      .history = json.at("history"),
-      .connection = {json.value("connection", uint16_t(0))},
-      .size = json.at("size"),
-      .state = json.at("state"),
-      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
-      .arrival = {json.at("ran_on_at_arrival"), {json.at("holder_at_arrival").get<uint32_t>()}},
-      .write_count = json.at("write_count"),
-      .refusal = json.at("refusal"),
-      .writes_through = json.at("writes_through"),
-      .answers_are_flushed = json.at("answers_are_flushed")};
+  ExportRecord record{.history = json.at("history"),
+                      .connection = {json.value("connection", uint16_t(0))},
+                      .size = json.at("size"),
+                      .state = json.at("state"),
+                      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
+                      .arrival = {json.at("ran_on_at_arrival"),
+                                  {json.at("holder_at_arrival").get<uint32_t>()},
+                                  json.value("stranded_at_arrival", false)},
+                      .write_count = json.at("write_count"),
+                      .refusal = json.at("refusal"),
+                      .writes_through = json.at("writes_through"),
+                      .answers_are_flushed = json.at("answers_are_flushed")};
   ASSIGN(record.options, parse_options(json));
   const uint16_t connection = record.connection.value;
   if (record.options.is_file && (connection == 0 || connection >= fuse::max_connections)) {
@@ -120,6 +121,7 @@ Status save_record(SavedState& saved, const ExportRecord& record) {
                {"state", record.state},
                {"ran_on_at_arrival", record.arrival.ran_on},
                {"holder_at_arrival", record.arrival.holder.value},
+               {"stranded_at_arrival", record.arrival.has_stranded_guests},
                {"write_count", record.write_count},
                {"refusal", record.refusal},
                {"writes_through", record.writes_through},

@@ -86,7 +86,8 @@ class ExportService final : public Service {
   }
 
   std::unique_ptr<Export> make(ExportRecord record) {
-    if (!record.options.is_file) return std::make_unique<SocketExport>(host_, std::move(record));
+    if (!record.options.is_file)
+      return std::make_unique<SocketExport>(host_, std::move(record), unexported_);
     return std::make_unique<FileExport>(host_, files_, std::move(record),
                                         [this] { erasing_.spawn(erase_unmounted()); });
   }
@@ -103,6 +104,14 @@ class ExportService final : public Service {
     }
   }
 
+  // Its QEMU connects again by itself, and would then pass for a new guest.
+  void remember_guest(Export& ended) {
+    if (!ended.disk()) return;
+    const ExportRecord& record = ended.disk()->record();
+    if ((record.is_connected() || record.token) && is_alive(record.guest))
+      (void)unexported_.add(record.guest, record.options.file, 0, {});  // only root unexports
+  }
+
   // A failure erases its record: one that sat out an incarnation could never be trusted again.
   Task<Status> launch(ExportRecord record, Export::Origin origin) {
     const std::string path = record.options.path;
@@ -111,6 +120,7 @@ class ExportService final : public Service {
     if (started) {
       exports_[path] = std::move(served);
     } else {
+      remember_guest(*served);
       erase_record(host_.saved_state(), path);
     }
     co_return started;
@@ -123,6 +133,7 @@ class ExportService final : public Service {
 
   Task<> erase(std::string path) {
     co_await exports_.at(path)->stop();
+    remember_guest(*exports_.at(path));
     exports_.erase(path);
     erase_record(host_.saved_state(), path);
   }
@@ -187,6 +198,7 @@ class ExportService final : public Service {
   Host& host_;
   fuse::ExportedFiles& files_;
   std::vector<ExportRecord> inherited_;  // until start()
+  fuse::GuestFiles unexported_{host_.saved_state().records(RecordKind::unexported_guests)};
   Semaphore changing_{host_.loop()};
   std::map<std::string, std::unique_ptr<Export>> exports_;  // by path
   TaskGroup erasing_{host_.loop()};

@@ -70,8 +70,9 @@ bool needs_a_new_tenure(const Status& noted) {
 
 }  // namespace
 
-ImageDisk::ImageDisk(Host& host, ExportRecord record)
+ImageDisk::ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& unexported)
     : host_(host),
+      unexported_(unexported),
       record_(std::move(record)),
       notes_(host.loop(), record_.options.file, name(), is_read_only()),
       queue_(host.workers(), host.activity().meter(record_.options.file)) {}
@@ -137,8 +138,10 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new || !record_.is_connected()) record_.enter(state_on_connecting(record_));
   // For the size and the notes. A failure is no matter: a claim has read them, or will.
   if (Status opened = co_await open()) (void)co_await learn_notes();
-  if (is_new)
+  if (is_new) {
     record_.arrival = notes_.arrival(hold_ ? hold_->handle().token().opened_during : Tenure{});
+    record_.arrival.has_stranded_guests = !hold_ || hold_->handle().has_stranded_guests();
+  }
   save();
   if (is_new && hold_) co_await report_no_cache_if_true();
 }
@@ -157,6 +160,7 @@ Task<> ImageDisk::disconnect() {
 Task<> ImageDisk::close() {
   if (!hold_) co_return;
   if (record_.state == serving && has_unflushed_writes()) (void)co_await sync();
+  if (record_.state == serving) hold_->handle().strand();
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
   co_await closing->close();
@@ -223,6 +227,12 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   if (rings.writes_through && !std::exchange(record_.writes_through, true)) save();
   if (comes_with_unsettled_rings(record_, rings)) {
     refuse({Code::superseded, "this guest left its last export while that was down or failing"});
+  }
+  // A disk that has been plugged in again has new rings.
+  const bool has_lost_its_export = !has_run_here && rings.state != RingState::unused &&
+                                   !unexported_.files_of(record_.guest).empty();
+  if (has_lost_its_export && guard("unexported_guest_is_remembered")) {
+    refuse({Code::superseded, "this guest's last export was ended under it"});
   }
   if (record_.fails_requests()) co_return true;
   if (record_.state == serving) {
@@ -302,7 +312,7 @@ Task<Disk::Stop> ImageDisk::pause() {
     Status flushed = co_await sync();
     if (!flushed) co_return std::nullopt;
   }
-  co_return RingStamp::paused;
+  co_return stamp_of_pause(hold_->handle().write_mark().count);
 }
 
 // If the guest no longer holds the image, the last daemon died in here, and we do the rest.
@@ -405,6 +415,7 @@ void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
   if (!hold_ || !record_.is_interrupted()) return;  // it is being closed, or its guest has gone
   if (!refusal) {
     record_.token = hold_->handle().token();
+    if (!notes_.has_guest_run_on()) notes_.inherit_guest_that_ran();  // it has a new tenure
     setbacks_ += record_.token->answers_are_flushed;  // so a loss would not have refused it
     record_.answers_are_flushed &= hold_->volume().has_volatile_cache();
     record_.refusal.clear();

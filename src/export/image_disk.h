@@ -13,13 +13,15 @@
 #include "export/export_record.h"
 #include "export/image_hold.h"
 #include "export/image_notes.h"
+#include "fuse/guest_files.h"
 #include "vhost/disk.h"
 
 namespace atsfs::vhost {
 
 class ImageDisk final : public Disk {
  public:
-  ImageDisk(Host& host, ExportRecord record);
+  // `unexported` has the guests that have outlived an export of theirs.
+  ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& unexported);
 
   const ExportRecord& record() const { return record_; }
   Json describe() const;
@@ -82,6 +84,7 @@ class ImageDisk final : public Disk {
   Task<Status> sync();
 
   Host& host_;
+  const fuse::GuestFiles& unexported_;
   ExportRecord record_;
   ImageNotes notes_;
   std::unique_ptr<ImageHold> hold_;

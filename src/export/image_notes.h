@@ -14,6 +14,7 @@ namespace atsfs::vhost {
 struct Arrival {
   std::string ran_on;
   Tenure holder;  // see Token::opened_during
+  bool has_stranded_guests = false;
 };
 
 class ImageNotes {

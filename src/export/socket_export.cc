@@ -14,13 +14,13 @@ constexpr Duration longest_wait_for_a_peer = 2s;
 
 }  // namespace
 
-SocketExport::SocketExport(Host& host, ExportRecord record)
+SocketExport::SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
       workers_(host.workers()),
       fd_store_(host.saved_state().descriptors()),
       owner_(hash_of_path(record.options.path)),
-      disk_(host, std::move(record)) {}
+      disk_(host, std::move(record), unexported) {}
 
 Task<Status> SocketExport::start(Origin origin) {
   if (const Status listening = listen(); !listening) {

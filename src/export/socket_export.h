@@ -9,7 +9,7 @@ namespace atsfs::vhost {
 
 class SocketExport final : public Export {
  public:
-  SocketExport(Host& host, ExportRecord record);
+  SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported);
 
   const ExportOptions& options() const override { return disk_.record().options; }
   Task<Status> start(Origin origin) override;

@@ -49,6 +49,12 @@ Task<> wait_for_turn(Request request, size_t entries) {
   if (wait > Duration{}) co_await loop.sleep(wait);
 }
 
+// A QEMU whose migration has failed for a fence locks and tests its bytes again, and aborts if it
+// cannot. One whose unlock fails believes that it still has the lock.
+bool is_excused(Request request, const Opening& opening) {
+  return request.filesystem.files.is_guests(opening);
+}
+
 Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock question) {
   Opening& opening = request.opening(info.fh);
   const ByteLock wanted = to_byte_lock(request, info, question);
@@ -57,7 +63,9 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
   if (auto local = opening.file.locks->conflict_with(wanted)) {
     conflict = local->lock();
     answer.l_pid = local->process;
-  } else if (!is_qemus_byte(wanted.range)) {
+  } else if (is_qemus_byte(wanted.range)) {
+    if (!is_excused(request, opening)) CO_TRY(co_await opening.handle->vouch());
+  } else {
     UserQuota& quota = request.filesystem.files.quota();
     if (quota.is_used_up(wanted.user, Kind::lock)) co_return request.reply_errno(ENOLCK);
     UserQuota::Charges running(quota);
@@ -158,7 +166,9 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   bool stray = (lock.range == qemu_writes || lock.range == qemu_forbids_writers) &&
                !file.locks->holds_exactly(opening.id(), lock.range);
   CO_TRY(co_await unlock(opening, lock.owner, lock.range));
-  if (opening.handle->takes_turns() && opening.handle->is_suspended()) {
+  const bool must_hear =
+      opening.handle->takes_turns() || (is_qemus_byte(lock.range) && !is_excused(request, opening));
+  if (must_hear && opening.handle->is_suspended()) {
     // The holder of a mere lock file has no other way to learn of it.
     co_return fail(Code::fenced, "this host was fenced, and its locks ended then");
   }
@@ -199,7 +209,10 @@ Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock
   Host& host = filesystem.host;
   // Even while it is suspended. A QEMU whose migration has failed for that locks these again, and
   // aborts if it cannot.
-  if (opening.access() == Access::exclusive && lock.range != qemu_writes) co_return ok();
+  const bool is_guests_writer =
+      opening.access() == Access::exclusive && filesystem.files.is_guests(opening);
+  if (is_guests_writer && lock.range != qemu_writes) co_return ok();
+  if (guard("qemus_lock_is_vouched_for")) CO_TRY(co_await opening.handle->vouch());
   ByteLocks after = *opening.file.locks;
   after.lock(lock);
   // Not the handle's, which an earlier daemon may have raised for this very request.
@@ -302,6 +315,36 @@ Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock
   }
 }
 
+std::vector<Opening*> openings_of_its_process(const Opening& opening) {
+  std::vector<Opening*> found;
+  for (Opening& other : opening.file.openings) {
+    if (!other.closing && other.handle->token().process == opening.handle->token().process)
+      found.push_back(&other);
+  }
+  return found;
+}
+
+// The guest wants to write the file, or takes locks and so can speak for itself.
+Task<Status> unlock_for_guest(Opening& opening) {
+  std::vector<LockOwner> stand_ins;
+  for (const Opening* other : openings_of_its_process(opening)) {
+    if (other->is_locked_for_its_guest()) stand_ins.push_back(other->stand_in());
+  }
+  for (LockOwner owner : stand_ins) CO_TRY(co_await unlock(opening, owner, qemu_forbids_writers));
+  co_return ok();
+}
+
+// QEMU also opens its own disk to read: before it wants to write, while it waits for a migration,
+// and after one. A target can tell its source's backing file by the source's lease.
+bool may_be_a_backing_file(const Opening& opening) {
+  const Handle& handle = *opening.handle;
+  const bool is_like_the_last = std::ranges::all_of(
+      openings_of_its_process(opening),
+      [&](const Opening* other) { return other == &opening || other->is_locked_for_its_guest(); });
+  return is_like_the_last && !handle.is_held_for(Access::exclusive) &&
+         (opening.program() == Program::guest || handle.is_held_for(Access::shared));
+}
+
 Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool wait) {
   Filesystem& filesystem = request.filesystem;
   const Kind kind = lock.is_qemus() ? Kind::qemus_lock : Kind::lock;
@@ -318,6 +361,8 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
       program = co_await request.identify_caller(O_RDWR);
     CO_TRY(filesystem.files.assign(opening, process, program, lock.user, true));
   }
+  if (lock.is_qemus() && runs_a_guest(opening.program()))
+    CO_TRY(co_await unlock_for_guest(opening));
   UserQuota::Charges running(quota);
   running.add(lock.user, wait ? Kind::lock : kind);
   Result<int> answer;
@@ -370,6 +415,24 @@ Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int ope
 }
 
 }  // namespace
+
+// With the lock that QEMU would take. If a writer has just come, it goes without.
+Task<Status> lock_for_guest(Opening& opening, bool is_for_writing) {
+  if (!runs_a_guest(opening.program())) co_return ok();
+  if (is_for_writing) co_return co_await unlock_for_guest(opening);
+  if (!may_be_a_backing_file(opening) || !guard("backing_file_is_locked_for_its_guest"))
+    co_return ok();
+  auto permit = co_await opening.file.lock_changes.acquire();
+  const ByteLock lock{.range = qemu_forbids_writers,
+                      .owner = opening.stand_in(),
+                      .opening = opening.id(),
+                      .process = opening.handle->token().process.id,
+                      .user = opening.marks.user};
+  if (opening.file.locks->conflict_with(lock)) co_return ok();
+  const Status leased = co_await set_access(opening, Access::shared);
+  if (!leased) co_return failed_with(leased, Code::busy) ? ok() : leased;
+  co_return co_await change_table(opening, [=](ByteLocks& locks) { locks.lock(lock); });
+}
 
 Task<Status> drop_locks(Opening& opening, LockOwner owner) {
   if (!opening.file.locks->holds_any(owner)) co_return ok();

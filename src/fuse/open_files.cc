@@ -27,6 +27,8 @@ std::shared_ptr<FileLocks> Opening::cluster_locks() const {
   return volume->locks(*handle, file.locks);
 }
 
+bool Opening::is_locked_for_its_guest() const { return file.locks->holds_any(stand_in()); }
+
 bool Opening::may_be_resumed() const {
   return handle->is_suspended() && !handle->user().has_lost_its_file && !marks.is_given_up;
 }
@@ -165,7 +167,8 @@ void OpenFiles::keep(Opening& opening) {
 }
 
 void OpenFiles::note_seek(Opening& opening, uint64_t end) {
-  if (opening.access() != Access::none) return forget_seek(opening);
+  if (opening.access() != Access::none && !opening.is_locked_for_its_guest())
+    return forget_seek(opening);
   if (std::exchange(opening.marks.sought_end, end) != end) keep(opening);
 }
 
@@ -246,7 +249,10 @@ Task<> OpenFiles::close_all() {
   constexpr size_t parallel_closes = 32;
   std::vector<Opening*> openings;
   for (auto& [id, file] : files_) {
-    for (Opening& opening : file.openings) openings.push_back(&opening);
+    for (Opening& opening : file.openings) {
+      if (is_guests(opening)) opening.handle->strand();
+      openings.push_back(&opening);
+    }
   }
   TaskGroup closes(host_.loop());
   for (Opening* opening : openings) {

@@ -67,6 +67,8 @@ struct Opening {
   // Its whole sectors are never appends, and it passes no bad pointers. See changes.h.
   bool is_trusted_as_qemu() const { return is_part_of_qemu(program()); }
   OpeningId id() const { return number; }
+  LockOwner stand_in() const { return {number.value}; }  // see lock_for_guest()
+  bool is_locked_for_its_guest() const;
   uint64_t node() const { return marks.node; }
 };
 
@@ -113,6 +115,7 @@ class OpenFiles {
   bool is_guests(const Opening& opening) const {
     return guest_files_.has(opening.handle->token().process, opening.handle->id());
   }
+  bool is_known_to(Process guest, FileId file) const { return guest_files_.has(guest, file); }
   void forget_ended_guests() { guest_files_.forget_ended_guests(); }
   // By its process, or by its lock on byte 101. Then it waits for no pages.
   bool is_qemus(const Opening& opening) const {

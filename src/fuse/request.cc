@@ -119,9 +119,21 @@ Task<Status> Request::assign_to_caller(Opening& opening, Program program, int fl
   const bool is_guests_disk =
       (flags & O_ACCMODE) != O_WRONLY &&
       (is_part_of_qemu(program) || is_qemu(caller) || filesystem.host.is_exported_to(caller));
+  const bool is_reopened = filesystem.files.is_known_to(caller, opening.handle->id());
+  const bool may_be_a_target =
+      program == Program::incoming_guest || (program == Program::unknown && is_guests_disk);
+  const bool is_for_writing = (flags & O_ACCMODE) == O_RDWR;
   Status assigned = filesystem.files.assign(opening, caller, program, user(), is_guests_disk);
+  if (assigned && may_be_a_target && !is_reopened)
+    assigned = co_await opening.handle->check_source(is_for_writing);
+  if (assigned && is_for_writing && opening.handle->token().may_only_read) {
+    assigned = fail(Code::superseded,
+                    "this QEMU may have a guest that lost the image in a takeover. Once that has "
+                    "ended, run 'atsfs handoff IMAGE --forget-lost-guests', and start it again");
+  }
+  if (assigned) assigned = co_await lock_for_guest(opening, is_for_writing);
   if (assigned && is_guests_disk)
-    assigned = co_await filesystem.files.note_backing_files(opening, (flags & O_ACCMODE) == O_RDWR);
+    assigned = co_await filesystem.files.note_backing_files(opening, is_for_writing);
   if (!assigned) (void)co_await filesystem.files.close(opening);
   co_return assigned;
 }

@@ -151,6 +151,8 @@ void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_name_operations(fuse_lowlevel_ops& operations);
 
 // For close(2), which drops all of a process's POSIX locks on the file.
+// After an open, for a guest that may take no locks: keeps writers off a file that it only reads.
+Task<Status> lock_for_guest(Opening& opening, bool is_for_writing);
 Task<Status> drop_locks(Opening& opening, LockOwner owner);
 
 }  // namespace atsfs::fuse

@@ -3,11 +3,14 @@
 #include "base/hooks.h"
 #include "image/image.h"
 #include "image/late_buffer.h"
+#include "lease/stranded_guests.h"
 
 namespace atsfs {
 namespace {
 
 constexpr int max_view_attempts = 64;
+// Long enough for a host to count its guests again, and to say so.
+constexpr Duration wait_for_a_guests_end = 5s, look_for_a_guests_end = 200ms;
 
 Error view_keeps_changing() {
   return {Code::not_ready, "another host keeps changing this file; try again"};
@@ -31,8 +34,22 @@ bool has_moved_on(Handle& handle, const View& view) {
   const Finding disk{.last_written_in = view.content->root().last_writers_tenure,
                      .being_written_in = has_rival ? lease.tenure : Tenure{},
                      .last_writer = view.content->root().last_writer,
+                     .carried_on = lease.carried_on,
+                     .cancellation = lease.last_cancellation,
                      .arrival = lease.last_arrival_on_other_than(context.host)};
   return judge(handle.token(), disk, Occasion::read) != Verdict::go_on;
+}
+
+Task<Result<std::optional<StrandedGuest>>> look_for_stale_guest(std::shared_ptr<Image> image) {
+  const LeaseRecord lease = image->lease_holder().basis();
+  ImageContext& context = image->context();
+  if (!lease.has_stranded_guests()) co_return std::nullopt;
+  for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
+    CO_TRY(co_await context.registry.refresh());
+    const auto stale = find_stale_guest(lease, image->id(), context.registry, context.geometry());
+    if (!stale || !stale->is_mounted || context.has_passed(deadline)) co_return stale;
+    CO_TRY(co_await context.session.sleep(look_for_a_guests_end));
+  }
 }
 
 // Runs `ask(content, is_leased)` until its answer is known to be true.
@@ -175,6 +192,13 @@ bool Handle::is_suspended() const {
   return (user_ && user_->is_suspended) || image_->context().session.is_fenced();
 }
 
+Task<Status> Handle::vouch() {
+  CO_TRY(check_awake());
+  HostSession& session = image_->context().session;
+  CO_TRY(co_await session.confirmed());
+  co_return co_await session.vouch_for(session.runtime().now());
+}
+
 Status Handle::check_awake() const { return user_->is_suspended ? fail(suspended(*user_)) : ok(); }
 
 void Handle::note_fence() {
@@ -216,6 +240,50 @@ Status Handle::begin_run(const Migration& migration) {
     next.has_handed_over = false;
   });
   return ok();
+}
+
+bool Handle::has_stranded_guests() const {
+  return image_->lease_holder().basis().has_stranded_guests();
+}
+
+// While that guest's host is away, the one that was started in its place must be free to migrate.
+Task<Status> Handle::check_source(bool is_for_writing) {
+  const bool is_named =
+      image_->lease_holder().basis().successor == image_->context().session.self();
+  CO_ASSIGN(const auto stale, co_await look_for_stale_guest(image_));
+  if (!stale || !guard("stranded_guest_gets_no_target")) co_return ok();
+  const bool is_held = is_held_for(Access::exclusive);
+  if (is_held && !stale->is_mounted) co_return ok();
+  if (!is_for_writing && !is_held && !is_named) {
+    user_->amend([](Token& next) { next.may_only_read = true; });
+    co_return ok();
+  }
+  const std::string host =
+      name_of(image_->context().registry, image_->context().geometry(), stale->host);
+  if (stale->is_mounted) {
+    co_return fail(Code::superseded,
+                   "no guest can migrate to this image while one that remembers an older disk may "
+                   "live on {}. Run 'atsfs resume' there, and end those that it refuses",
+                   host);
+  }
+  co_return fail(
+      Code::superseded,
+      "no host holds this image, so this QEMU may be waiting for a guest that lost it on "
+      "{}. If that has ended, run 'atsfs handoff IMAGE --forget-lost-guests'",
+      host);
+}
+
+bool Handle::is_held_for(Access access) const {
+  const LeaseRecord& lease = image_->lease_holder().basis();
+  const ImageContext& context = image_->context();
+  if (access == Access::exclusive)
+    return !lease.background && !context.registry.has_ended(lease.writer);
+  return image_->lease_holder().lease().is_reader() ||
+         find_other_reader(lease, context.registry, context.session.self());
+}
+
+void Handle::strand() {
+  if (!is_suspended() && token().needs_writer()) image_->lease_holder().note_stranded_guest();
 }
 
 Status Handle::reopen(const Handle& earlier) {

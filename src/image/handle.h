@@ -96,6 +96,17 @@ class Handle {
   // As a guest's disk. The guest has the lease and is about to run, if the verdict lets it. A
   // refusal supersedes the handle.
   Status begin_run(const Migration& migration);
+  // Just after an open: its lease lists a guest that has lost the file. See
+  // lease/stranded_guests.h.
+  bool has_stranded_guests() const;
+  // Just after the open of a guest that waits for a migration. Code::superseded if such a one may
+  // be its source. A file that it may only ever read, as beneath an overlay, is left to it for
+  // that.
+  Task<Status> check_source(bool is_for_writing);
+  // Just after an open: some host has a lease of that kind, and has not ended.
+  bool is_held_for(Access access) const;
+  // Its guest loses it, and lives on.
+  void strand();
   // The guest has opened its disk again, and is no wiser than it was through `earlier`.
   // Code::fenced if that is suspended, for only a resume may let the guest near the file again.
   Status reopen(const Handle& earlier);
@@ -120,6 +131,8 @@ class Handle {
   // a silent or ended host is then resumed on it. While its writer is well, this sends no command.
   Task<Status> open_as_backing_file();
   bool is_suspended() const;
+  // For an answer from memory: Code::fenced unless the handle is awake, and its host still alive.
+  Task<Status> vouch();
   // For a daemon that has seen the fence, so that no mere restart wakes this handle.
   void note_fence();
 

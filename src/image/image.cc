@@ -29,7 +29,9 @@ Claimant claimant_of(const User& user, Purpose purpose, const HostSession& sessi
           .handoffs_at_open =
               token.is_open_for_writing ? std::optional(token.handoffs_at_open) : std::nullopt,
           .is_too_late = token.is_too_late,
-          .program = token.program};
+          .program = token.program,
+          .is_being_woken = user.is_suspended,
+          .arrived_during = token.is_yet_to_arrive() ? token.opened_during : Tenure{}};
 }
 
 // Holds for the workers what each of their requests would hold on the core.
@@ -126,6 +128,7 @@ Tenure Image::writers_tenure() const {
   const Lease& lease = lease_holder_.lease();
   if (!lease_holder_.is_viewed()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
   const LeaseRecord& seen = lease_holder_.basis();
+  if (seen.is_abandoned) return seen.last_held_in;  // as it was before the sweep
   return seen.writer && !seen.background ? seen.tenure : Tenure{};
 }
 
@@ -152,6 +155,7 @@ Task<Result<Pass>> Image::begin_change(User& user) {
   CO_TRY(co_await session_.confirmed());
   CO_TRY(co_await hold(user, Purpose::write, lease_wait));
   user.has_changed = true;
+  if (user.token.is_guests) users_.note_guests_change(user, finding(), writers_tenure());
   std::optional<Pass> pass = lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
   ATSFS_ASSERT(pass);
   watch_for_successor();

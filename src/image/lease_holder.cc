@@ -81,6 +81,8 @@ Finding LeaseHolder::finding() const {
           .last_writer = content_->root().last_writer,
           .rival = basis().last_hold_by_other_than(context_.host),
           .sharing = basis().last_sharing,
+          .carried_on = basis().carried_on,
+          .cancellation = basis().last_cancellation,
           .arrival = basis().last_arrival_on_other_than(context_.host)};
 }
 
@@ -400,6 +402,11 @@ Task<> LeaseHolder::forget_ended_lock() {
 Task<Status> LeaseHolder::note_sharing() {
   auto step = co_await steps_.acquire();
   co_return co_await lease_.note_sharing();
+}
+
+Task<Status> LeaseHolder::forget_stranded_guests() {
+  auto step = co_await steps_.acquire();
+  co_return co_await lease_.forget_stranded_guests();
 }
 
 Task<Status> LeaseHolder::reload_lease() {

@@ -67,6 +67,8 @@ class LeaseHolder {
   // If the lease stays when its last lock has gone, a successor may ask for it again.
   Task<> forget_ended_lock();
   Task<Status> note_sharing();
+  void note_stranded_guest() { lease_.note_stranded_guest(); }
+  Task<Status> forget_stranded_guests();
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();
   // The journal's tail must not pass this file's records until its lease says that it has a root.

@@ -89,6 +89,18 @@ class Users {
     }
   }
 
+  // This host's own writes are no news to a handle, but another guest's are to a left-over target.
+  void note_guests_change(User& writer, const Finding& disk, Tenure tenure) {
+    writer.amend([](Token& next) { next.has_written = true; });
+    if (writer.token.program == Program::qemu_img) return;  // it may only resize the disk
+    for (User& user : users_) {
+      const bool is_left_over = !user.is_suspended && user.token.is_yet_to_arrive() &&
+                                user.token.process != writer.token.process &&
+                                disk.carried_on.is_anothers(tenure, user.token.opened_during);
+      if (is_left_over) user.amend([](Token& next) { next.stage = Stage::superseded; });
+    }
+  }
+
   void note_release(const Finding& disk) { witness(having_left, disk); }
   void note_lease_is_back(const Finding& disk) { witness(having_seen, disk); }
 

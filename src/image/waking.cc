@@ -6,13 +6,6 @@
 namespace atsfs {
 namespace {
 
-std::string name_of(ImageContext& context, HostTag host) {
-  for (const Peer& peer : context.registry.peers()) {
-    if (tag_of_host(context.geometry(), peer.record.name) == host) return peer.record.name;
-  }
-  return "a host that is no longer mounted";
-}
-
 Task<Status> ask_verdict(Membership& membership, Handle& handle, Occasion occasion) {
   const Token& token = handle.token();
   Finding disk = handle.image().finding();
@@ -24,7 +17,8 @@ Task<Status> ask_verdict(Membership& membership, Handle& handle, Occasion occasi
   if (guard("rival_is_named_from_fresh_slots"))
     (void)co_await handle.image().context().registry.refresh();
   const HostTag rival = verdict == Verdict::shared_by_rival ? disk.sharing.host : disk.rival.host;
-  co_return fail(explain(verdict, name_of(handle.image().context(), rival)));
+  const ImageContext& context = handle.image().context();
+  co_return fail(explain(verdict, name_of(context.registry, context.geometry(), rival)));
 }
 
 Task<Status> look_first(Membership& membership, Handle& handle, Occasion occasion) {

@@ -11,6 +11,17 @@ namespace {
 
 bool plays_newer = false;
 
+std::string name_of(Feature feature) {
+  switch (feature) {
+    case Feature::handoffs:
+      return "handoffs";
+    case Feature::stale_guests:
+      return "stale_guests";
+    default:
+      return fmt::format("feature_{}", uint8_t(feature));
+  }
+}
+
 }  // namespace
 
 void play_a_newer_version() { plays_newer = true; }
@@ -26,8 +37,7 @@ std::vector<std::string> Features::names() const {
   std::vector<std::string> names;
   for (size_t bit = 0; bit < 8 * sizeof bits; ++bit) {
     if (!(*this - of_the_format()).has(Feature(bit))) continue;
-    names.push_back(Feature(bit) == Feature::handoffs ? "handoffs"
-                                                      : fmt::format("feature_{}", bit));
+    names.push_back(name_of(Feature(bit)));
   }
   return names;
 }

@@ -15,8 +15,9 @@ namespace atsfs {
 // The value is the bit on the disk. Bits 0 to 4 were features once. They are part of the format
 // now, and on in every volume.
 enum class Feature : uint8_t {
-  handoffs = 5,    // a lease can be asked for by a named successor, and says who has last shared it
-  for_tests = 31,  // adds nothing, and only a build with test hooks can know it
+  handoffs = 5,  // a lease can be asked for by a named successor, and says who has last shared it
+  stale_guests = 8,  // leases, slots and events say enough to refuse a guest whose memory is old
+  for_tests = 31,    // adds nothing, and only a build with test hooks can know it
 };
 
 struct Features {
@@ -24,7 +25,9 @@ struct Features {
 
   static constexpr Features of(Feature feature) { return {uint32_t(1) << uint8_t(feature)}; }
   static constexpr Features of_the_format() { return {0b11111}; }
-  static constexpr Features released() { return of_the_format() | of(Feature::handoffs); }
+  static constexpr Features released() {
+    return of_the_format() | of(Feature::handoffs) | of(Feature::stale_guests);
+  }
   // A build with test hooks plays a newer version if ATSFS_PLAYS_NEWER is in its environment.
   static Features of_this_program();
 

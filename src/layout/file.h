@@ -35,6 +35,17 @@ struct Sharing {
   bool operator==(const Sharing&) const = default;
 };
 
+// The latest run of holds that were all one guest's: each was taken back after a restart or a
+// takeover, with no other between.
+struct CarriedOn {
+  Tenure first, last;
+
+  // Whether `later` came after `earlier`, and was not that hold carried on.
+  bool is_anothers(Tenure later, Tenure earlier) const {
+    return later > earlier && !(first <= earlier && later <= last);
+  }
+};
+
 struct LeaseRecord {
   static constexpr Magic magic{'L', 'E', 'A', 'S'};
   static constexpr const char* title = "lease";
@@ -86,6 +97,14 @@ struct LeaseRecord {
   uint32_t last_arrival = 0, earlier_arrival = 0;
   bool is_abandoned = false;  // a tidier has replaced a writer whose guest may yet be resumed
 
+  // With Feature::stale_guests.
+  CarriedOn carried_on;
+  // What `handoffs` became at the last cancellation after which a source with no lock went on.
+  uint32_t last_cancellation = 0;
+  HostTag cancelled_for;           // a new name for that host undoes it
+  std::array<Hold, 4> stranded{};  // see lease/stranded_guests.h
+
+  bool has_stranded_guests() const { return stranded != decltype(stranded){}; }
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
     return last_holder == host ? earlier_hold : Hold{last_holder, last_held_in};
@@ -101,6 +120,8 @@ struct LeaseRecord {
     codec(self.last_held_in, self.earlier_hold, self.is_locked);
     codec(self.handoffs, self.is_name_only, self.awaits_source, self.is_asked_for);
     codec(self.last_sharing, self.last_arrival, self.earlier_arrival, self.is_abandoned);
+    codec(self.carried_on.first, self.carried_on.last, self.last_cancellation, self.cancelled_for);
+    codec(self.stranded);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

@@ -39,6 +39,9 @@ struct Bulletin {
   // Whoever writes a file whose index, modulo 32, has its bit here: please read its lease. Also
   // apart.
   uint32_t handed_off = 0;
+  // Once it has counted them: likewise the files on which it has a stopped guest. Also apart.
+  bool has_counted_guests = false;
+  uint32_t stopped_on = 0;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -84,7 +87,7 @@ struct SlotRecord {
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
     codec(self.version, self.known_features, self.features_in_use, self.mute);
     codec(self.is_joining, self.paths, self.cost_a_host, self.bulletin.overdue_beats);
-    codec(self.bulletin.handed_off);
+    codec(self.bulletin.handed_off, self.bulletin.has_counted_guests, self.bulletin.stopped_on);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&
@@ -132,10 +135,12 @@ struct EventRecord {
   uint64_t records_replayed = 0;
   std::string victim_name, recoverer_name;
   std::string victim_version;
+  uint64_t victim_key = 0, victim_beats = 0;  // from its slot, with Feature::stale_guests
 
   static void fields(auto& codec, auto& self) {
     codec(self.victim, self.recoverer, self.reason, self.time, self.took, self.records_replayed,
           self.victim_name, self.recoverer_name, self.victim_version);
+    codec(self.victim_key, self.victim_beats);
   }
   bool is_valid(const Geometry&) const { return reason <= TakeoverReason::stuck; }
   bool is_farewell() const { return victim == recoverer; }

@@ -1,6 +1,7 @@
 #include "lease/lease.h"
 
 #include "base/hooks.h"
+#include "lease/stranded_guests.h"
 
 namespace atsfs {
 namespace {
@@ -16,6 +17,10 @@ void forget_successor(LeaseRecord& lease) {
   lease.successor_deadline = 0;
   lease.awaits_release = lease.taken_back = false;
   lease.is_name_only = lease.awaits_source = lease.is_asked_for = false;
+}
+
+HostTag tag_of(const LeaseContext& context, Incarnation host) {
+  return tag_of_host(context.geometry(), context.registry.peer(host.slot).record.name);
 }
 
 }  // namespace
@@ -66,10 +71,14 @@ Task<Status> Lease::adopt() {
   co_return ok();
 }
 
-// Whether a reader's mark is current can be told only from slots read after the mark was.
+// Whether a reader's mark is current, or a stranded guest has ended, can be told only from slots
+// that were read after the record.
 Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
   CO_TRY(co_await claim_.load());
-  if (purpose != Purpose::read && !is_all_zeros(claim_->readers)) {
+  LeaseRecord shortened = record();
+  forget_ended_guests(shortened, file_, context_.registry, context_.geometry());
+  const bool would_forget = shortened.stranded != claim_->stranded;
+  if (purpose != Purpose::read && (would_forget || !is_all_zeros(claim_->readers))) {
     CO_TRY(co_await context_.registry.refresh());
   }
   for (Incarnation host : {claim_->writer, claim_->successor}) {
@@ -123,6 +132,7 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
     return;
   }
   if (!standing_.writer) ++next.tenure;
+  if (session_.has(Feature::stale_guests)) note_guests(next, purpose, claimant);
   next.is_abandoned = purpose == Purpose::tidy && session_.has(Feature::handoffs) &&
                       (next.is_abandoned || (next.writer && !next.background));
   next.writer = self;
@@ -139,6 +149,27 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
   if (!next.taken_back) forget_successor(next);
   next.readers = {};
   if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
+}
+
+// For a claim of the writer lease, which has its tenure and has yet to replace the last hold.
+void Lease::note_guests(LeaseRecord& lease, Purpose purpose, Claimant claimant) const {
+  const Incarnation self = session_.self();
+  forget_ended_guests(lease, file_, context_.registry, context_.geometry());
+  if (lease.writer && lease.writer != self && !lease.background) strand_guest(lease);
+  if (purpose == Purpose::tidy || !is_the_same_guests(lease, self, host_tag(), claimant)) return;
+  if (lease.carried_on.last != lease.last_held_in) lease.carried_on.first = lease.last_held_in;
+  lease.carried_on.last = lease.tenure;
+}
+
+// It counts as a handoff, so that descriptors from before it can be told from those after.
+void Lease::note_cancellation(LeaseRecord& lease) const {
+  const bool source_goes_on = lease.successor && lease.is_name_only && !lease.is_locked &&
+                              lease.writer && !lease.background &&
+                              lease.writer != lease.successor &&
+                              context_.registry.is_answering(lease.writer);
+  if (!source_goes_on || !session_.has(Feature::stale_guests)) return;
+  lease.last_cancellation = ++lease.handoffs;
+  lease.cancelled_for = tag_of(context_, lease.successor);
 }
 
 void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
@@ -178,6 +209,7 @@ Task<Status> Lease::withdraw(Standing keep, Also also) {
   // Nobody can take a damaged lease, so there is nothing more to give back.
   if (!failed_with(status, Code::damaged)) CO_TRY(status);
   standing_ = keep;
+  strands_a_guest_ &= keep.writer;
   co_return ok();
 }
 
@@ -186,6 +218,7 @@ Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root) {
   return withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
     const Incarnation self = session_.self();
     if (next.awaits_release) keep_for_successor(next, successor_wait);
+    if (strands_a_guest_ && session_.has(Feature::stale_guests)) strand_guest(next);
     next.tidy_due = tidy_due;
     next.has_root |= has_root;
     if (stay_reader) next.readers[self.slot.value] = reader_mark(self.number);
@@ -283,6 +316,9 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
           "QEMU on {}, or use --cancel if that migration failed",
           context_.registry.name_of(next.successor), context_.registry.name_of(next.writer));
     }
+    if (!successor) note_cancellation(next);
+    // A target that is still waiting may be used for the next attempt.
+    if (successor && tag_of(context_, successor) == next.cancelled_for) next.last_cancellation = 0;
     forget_successor(next);
     next.successor = successor;
     // The minute also runs from now, since the writer may not live to release.
@@ -310,6 +346,7 @@ Task<Status> Lease::cancel_successor(Incarnation successor) {
     const bool is_meant = next.successor == successor ||
                           (next.successor && context_.registry.has_ended(next.successor));
     if (!is_generation(next, file_) || !is_meant) return Decision::leave;
+    note_cancellation(next);
     forget_successor(next);
     return Decision::write;
   });
@@ -349,6 +386,14 @@ Task<Status> Lease::note_sharing() {
       return Decision::leave;
     next.last_sharing = {host_tag(), next.last_sharing.count + 1};
     next.is_abandoned = false;  // once is enough
+    return Decision::write;
+  });
+}
+
+Task<Status> Lease::forget_stranded_guests() {
+  co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || !next.has_stranded_guests()) return Decision::leave;
+    next.stranded = {};
     return Decision::write;
   });
 }

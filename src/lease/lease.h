@@ -40,6 +40,8 @@ class Lease {
 
   // Everything must have been checkpointed. After a failure the lease may or may not be held.
   Task<Status> release(bool tidy_due, bool stay_reader, bool has_root);
+  // The next release is of a guest that lives on.
+  void note_stranded_guest() { strands_a_guest_ = is_foreground_writer(); }
   Task<Status> unshare();
   // Takes out of the record whatever a failed claim has put there.
   Task<Status> end_doubt();
@@ -61,6 +63,7 @@ class Lease {
   Task<Status> inherit_name();
   // Needs no lease. A guest that waits for a resume is refused, as after a reader lease.
   Task<Status> note_sharing();
+  Task<Status> forget_stranded_guests();  // needs no lease
   Task<Status> reload() { return claim_.load(); }
   Task<Result<bool>> has_other_readers();
 
@@ -78,6 +81,8 @@ class Lease {
   Task<Status> amend(Amend change);
   bool is_ours(const LeaseRecord& lease) const;
   HostTag host_tag() const { return context_.host; }
+  void note_guests(LeaseRecord& lease, Purpose purpose, Claimant claimant) const;
+  void note_cancellation(LeaseRecord& lease) const;
   void note_hold(LeaseRecord& lease) const;
   void keep_for_successor(LeaseRecord& lease, Duration wait) const;
   bool note_writers_end(LeaseRecord& lease) const;
@@ -89,6 +94,7 @@ class Lease {
   Standing standing_;
   bool in_doubt_ = false;
   bool root_is_recorded_ = false;
+  bool strands_a_guest_ = false;
   Tenure tenure_;
 };
 

@@ -15,7 +15,11 @@ bool may_be_the_target(const LeaseRecord& lease, Claimant claimant) {
                               guard("source_that_was_left_behind_does_not_ask");
   const bool is_too_late = claimant.is_too_late && *claimant.handoffs_at_open == lease.handoffs &&
                            guard("forgotten_name_lapses");
-  return !is_left_behind && !is_too_late;
+  const bool is_left_over =
+      claimant.arrived_during != Tenure{} &&
+      (lease.carried_on.is_anothers(lease.last_held_in, claimant.arrived_during) ||
+       *claimant.handoffs_at_open < lease.last_cancellation);
+  return !is_left_behind && !is_too_late && !is_left_over;
 }
 
 bool is_kept_by_its_writer(const LeaseRecord& lease, Purpose purpose, const Registry& registry,
@@ -52,6 +56,13 @@ Obstacle name_in(const LeaseRecord& lease) {
 
 HostTag tag_of_host(const Geometry& geometry, std::string_view name) {
   return {uint32_t(hash_name(geometry, {}, name).value)};
+}
+
+std::string name_of(const Registry& registry, const Geometry& geometry, HostTag host) {
+  for (const Peer& peer : registry.peers()) {
+    if (tag_of_host(geometry, peer.record.name) == host) return peer.record.name;
+  }
+  return "a host that is no longer mounted";
 }
 
 bool has_successor(const LeaseRecord& lease, const Registry& registry) {
@@ -102,6 +113,14 @@ bool may_have_arrived_unseen(const LeaseRecord& lease, const Registry& registry)
   return lease.is_name_only && lease.awaits_release && !lease.is_locked &&
          lease.writer != lease.successor && !registry.has_ended(lease.writer) &&
          !registry.has_ended(lease.successor) && guard("name_is_not_replaced_under_its_guest");
+}
+
+// The last migration's target may first write when the next one's has started.
+bool is_the_same_guests(const LeaseRecord& lease, Incarnation self, HostTag host,
+                        Claimant claimant) {
+  if (claimant.is_being_woken) return lease.last_holder == host;
+  return claimant.arrived_during == lease.last_held_in && may_be_the_target(lease, claimant) &&
+         *claimant.handoffs_at_open < lease.handoffs && lease.successor && lease.successor != self;
 }
 
 bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,

@@ -28,6 +28,7 @@ struct Claimant {
   bool is_too_late = false;                  // for the last of those
   Program program = Program::unknown;
   bool is_being_woken = false;  // it takes back what it had
+  Tenure arrived_during;        // if it may be a guest that has yet to run
 
   // An open is not yet open for writing as it truncates, and no guest's does that.
   bool may_be_a_new_guest() const { return age == Age::fresh && handoffs_at_open; }
@@ -40,6 +41,7 @@ struct Obstacle {
 };
 
 HostTag tag_of_host(const Geometry& geometry, std::string_view name);
+std::string name_of(const Registry& registry, const Geometry& geometry, HostTag host);
 
 // A handoff has named one, and the name has not lapsed.
 bool has_successor(const LeaseRecord& lease, const Registry& registry);
@@ -58,6 +60,9 @@ bool is_kept_from_reader(const LeaseRecord& lease, const Registry& registry, Inc
                          HostTag host, Claimant claimant);
 // The guest may run on the named host already, and another name would shut it out.
 bool may_have_arrived_unseen(const LeaseRecord& lease, const Registry& registry);
+// Its hold is that of the last holder's guest, as a migration's target must see it.
+bool is_the_same_guests(const LeaseRecord& lease, Incarnation self, HostTag host,
+                        Claimant claimant);
 // Its change makes the writer let go.
 bool may_ask_for(const LeaseRecord& lease, const Registry& registry, Incarnation self,
                  Claimant claimant);

@@ -29,9 +29,9 @@ bool is_handed_over_to_it(const Migration& migration) {
          !(migration.is_another_stop && guard("hand_over_excuses_only_its_own_target"));
 }
 
-bool is_written_since_arrival(const Finding& disk) {
-  const Tenure source = disk.migration.source;
-  return source != Tenure{} && disk.last_written_in > source && guard("late_target_is_superseded");
+bool is_written_since_arrival(const Finding& disk, Tenure source) {
+  return source != Tenure{} && disk.carried_on.is_anothers(disk.last_written_in, source) &&
+         guard("late_target_is_superseded");
 }
 
 bool has_source_run_on(const Migration& migration) {
@@ -46,7 +46,8 @@ bool is_written_since_hand_over(const Token& token, const Finding& disk) {
 Verdict judge_run(const Token& token, const Finding& disk) {
   if (is_written_since_hand_over(token, disk)) return Verdict::written_since_hand_over;
   if (token.has_run || is_handed_over_to_it(disk.migration)) return Verdict::go_on;
-  if (is_written_since_arrival(disk)) return Verdict::written_since_arrival;
+  if (disk.migration.is_stranded) return Verdict::written_since_pause;
+  if (is_written_since_arrival(disk, disk.migration.source)) return Verdict::written_since_arrival;
   if (has_source_run_on(disk.migration)) return Verdict::source_ran_on;
   return Verdict::go_on;
 }
@@ -57,8 +58,18 @@ bool is_left_behind(const Token& token, const Finding& disk) {
          guard("source_that_never_wrote_is_superseded");
 }
 
+// With no lock there is no Occasion::run. A source that keeps its descriptor goes on in the same
+// tenure after a failed migration, so only the cancellation of the name tells of that.
+bool is_left_over(const Token& token, const Finding& disk) {
+  return token.stage == Stage::fresh && token.is_yet_to_arrive() &&
+         (is_written_since_arrival(disk, token.opened_during) ||
+          token.handoffs_at_open < disk.cancellation) &&
+         guard("left_over_target_is_superseded");
+}
+
 Verdict judge_lease(const Token& token, const Finding& disk) {
   if (is_left_behind(token, disk)) return Verdict::written;
+  if (is_left_over(token, disk)) return Verdict::written_since_arrival;
   const bool is_superseded =
       token.stage != Stage::fresh && is_written(token, disk) && guard("old_handle_is_superseded");
   return is_superseded ? Verdict::written : Verdict::go_on;
@@ -91,6 +102,12 @@ bool may_have_lost_its_writes(const Token& token, const Finding& disk) {
   return disk.may_have_lost_writes && !was_never_told && guard("resume_checks_losses");
 }
 
+// A guest remembers what it has only read, too. The rival that it knows of may be its source.
+bool is_written_under_a_reading_guest(const Token& token, const Finding& disk) {
+  return token.is_guests && !token.takes_turns && is_written(token, disk) &&
+         disk.last_written_in > token.rival.tenure && guard("resume_checks_what_was_only_read");
+}
+
 Verdict judge_resume(const Token& token, const Finding& disk) {
   const bool is_held_by_rival = token.rival != disk.rival && guard("resume_checks_rivals");
   const bool has_lost_a_lock = token.has_lock && guard("ended_lock_is_not_resumed");
@@ -102,7 +119,7 @@ Verdict judge_resume(const Token& token, const Finding& disk) {
   if (is_shared_by_rival(token, disk)) return Verdict::shared_by_rival;
   if (token.has_run && token.stage == Stage::superseded) return Verdict::written;
   if (has_lost_a_lock) return Verdict::lock_ended;
-  if (is_written_under_it) return Verdict::written;
+  if (is_written_under_it || is_written_under_a_reading_guest(token, disk)) return Verdict::written;
   if (may_have_lost_its_writes(token, disk)) return Verdict::writes_lost;
   return Verdict::go_on;
 }
@@ -147,6 +164,8 @@ Error explain(Verdict verdict, std::string_view rival) {
     case Verdict::source_ran_on:
       return because(
           "another guest, perhaps this one's source, was resumed since this QEMU started");
+    case Verdict::written_since_pause:
+      return because("the image has been written since this guest was paused, and its host fenced");
     case Verdict::taken_over:
       return because(
           "a peer took this host over, or the last mount's unflushed writes could not be sent "
@@ -168,6 +187,7 @@ Token having_seen(Token token, const Finding& disk) {
   token.lineage = disk.lineage;
   token.rival = disk.rival;
   token.sharing = disk.sharing;
+  if (token.stage == Stage::fresh) token.seen = disk.last_written_in;
   if (!disk.is_leased) return token;
   if (judge(token, disk, Occasion::lease) != Verdict::go_on) {
     reached("handle_superseded");
@@ -195,6 +215,8 @@ Token having_reopened(Token token, const Token& earlier) {
   token.is_too_late = earlier.is_too_late;
   token.has_let_go = earlier.has_let_go;
   token.has_run = earlier.has_run;
+  token.has_written = earlier.has_written;
+  token.may_only_read = earlier.may_only_read;
   token.has_handed_over = earlier.has_handed_over;
   token.seen_at_hand_over = earlier.seen_at_hand_over;
   if (earlier.stage == Stage::fresh) return token;

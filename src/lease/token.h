@@ -76,11 +76,17 @@ struct Token {
   bool is_guests = false;                  // whose memory holds what it has read
   uint32_t handoffs_at_open = UINT32_MAX;  // as the lease record counts them, once it is open
   bool has_let_go = false;                 // because the successor asked. It never writes again.
-  bool is_too_late = false;  // it was opened too long after the last of those to be its target
+  bool has_written = false;                // ever, as a guest's
+  bool is_too_late = false;    // it was opened too long after the last of those to be its target
+  bool may_only_read = false;  // it may be the target of a stale guest: see Handle::check_source()
 
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
   bool needs_lease() const { return access != Access::none || has_changed; }
+  // It may be a migration's target, and has shown no sign that its guest runs.
+  bool is_yet_to_arrive() const {
+    return is_guests && opened_during != Tenure{} && !has_run && !has_written;
+  }
   // It wrote the file, or ran on it, and no longer holds it: as a migration's source.
   bool has_given_it_up() const {
     return !needs_lease() && (has_handed_over || has_let_go || stage >= Stage::left);
@@ -93,7 +99,7 @@ struct Token {
           self.seen_at_hand_over, self.answers_are_flushed);
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
     codec(self.is_guests);
-    codec(self.program);
+    codec(self.program, self.has_written, self.may_only_read);
   }
 };
 
@@ -103,12 +109,13 @@ SavedToken save(const Token& token);
 std::optional<Token> load_token(const SavedToken& saved);
 
 // What a guest that has yet to run here knows of its source. Only an export can learn the last
-// three; see export/image_notes.h.
+// four; see export/image_notes.h.
 struct Migration {
   Tenure source;                 // that held the image when the guest's QEMU started; 0 if none did
   bool has_run_on = false;       // some guest has been resumed since then
   bool is_handed_over = false;   // one that had been has stopped again, after the last write
   bool is_another_stop = false;  // but this guest's memory is from a different stop
+  bool is_stranded = false;      // it was paused before the last write, and its host may be fenced
 };
 
 struct Finding {
@@ -121,6 +128,8 @@ struct Finding {
   Incarnation last_writer;
   Hold rival;
   Sharing sharing;
+  CarriedOn carried_on;
+  uint32_t cancellation = 0;  // see LeaseRecord
   uint32_t arrival =
       0;  // the latest handoff whose target, on another host, has written with no lock
   bool may_have_lost_writes = false;     // to this file, in a takeover since the token's lineage
@@ -144,6 +153,7 @@ enum class Verdict {
   written_since_hand_over,
   written_since_arrival,
   source_ran_on,
+  written_since_pause,
   taken_over,
   lock_ended,
   held_by_rival,

@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 constexpr const char* unflushed_file = "unflushed";
 const char* directory_of(RecordKind kind) {
   if (kind == RecordKind::lives) return "lives";
+  if (kind == RecordKind::unexported_guests) return "unexported";
   return kind == RecordKind::exports ? "exports" : "guests";
 }
 

@@ -8,6 +8,7 @@ namespace atsfs::vhost {
 namespace {
 
 constexpr uint16_t stamp_bits = uint16_t(RingStamp::paused) << 1;
+constexpr uint16_t stamps_of_a_kind = uint16_t(RingStamp::paused) / 2;
 constexpr auto settled_writing_through = RingState(3 << 14);
 
 vring_used* find_used(const GuestMemory& memory, const RingSetup& setup) {
@@ -28,7 +29,16 @@ void write_mark(const GuestMemory& memory, const RingSetup& setup, vring_used& u
 }  // namespace
 
 RingStamp stamp_of_hand_over(uint32_t write_count) {
-  return RingStamp(write_count % (uint16_t(RingStamp::paused) - 1) + 1);
+  return RingStamp(write_count % stamps_of_a_kind + 1);
+}
+
+RingStamp stamp_of_pause(uint32_t write_count) {
+  return RingStamp(uint16_t(stamp_of_hand_over(write_count)) + stamps_of_a_kind);
+}
+
+bool is_of_another_pause(RingStamp stamp, uint32_t write_count) {
+  return uint16_t(stamp) > stamps_of_a_kind && stamp != RingStamp::paused &&
+         stamp != stamp_of_pause(write_count);
 }
 
 RingMark read_mark(const GuestMemory& memory, const RingSetup& setup) {

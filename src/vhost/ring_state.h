@@ -26,9 +26,11 @@ enum class RingState : uint16_t {
 // unless it wrote nothing in between.
 enum class RingStamp : uint16_t {
   none = 0,
-  paused = (1 << 13) - 1,  // the rest are for hand-overs
+  paused = (1 << 13) - 1,  // by an older daemon, at any count
 };
 RingStamp stamp_of_hand_over(uint32_t write_count);
+RingStamp stamp_of_pause(uint32_t write_count);
+bool is_of_another_pause(RingStamp stamp, uint32_t write_count);
 
 struct RingMark {
   RingState state = RingState::unused;

@@ -6,6 +6,7 @@
 #include "cluster/membership.h"
 #include "image/tidier.h"
 #include "image/waking.h"
+#include "lease/stranded_guests.h"
 #include "locks/locks.h"
 #include "names/commits.h"
 #include "volume/adoption.h"
@@ -382,6 +383,21 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
   const std::shared_ptr<Image> image = parts_->images.get(file);
   co_return co_await image->hand_off(successor ? successor->incarnation() : Incarnation{},
                                      mode == HandoffMode::release);
+}
+
+bool Volume::announce_stopped_guests(std::span<const FileId> files) {
+  if (!parts_->session.has(Feature::stale_guests)) return false;
+  Bulletin& bulletin = parts_->heartbeat.bulletin();
+  bulletin.has_counted_guests = true;
+  const uint32_t before = std::exchange(bulletin.stopped_on, 0);
+  for (FileId file : files) bulletin.stopped_on |= bit_of_file(file);
+  if (before & ~bulletin.stopped_on) parts_->heartbeat.announce_soon();
+  return true;
+}
+
+Task<Status> Volume::forget_stranded_guests(FileId file) {
+  const std::shared_ptr<Image> image = parts_->images.get(file);
+  co_return co_await image->lease_holder().forget_stranded_guests();
 }
 
 Task<Result<std::string>> Volume::writer_of(FileId file) {

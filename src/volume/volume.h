@@ -165,6 +165,9 @@ class Volume {
   Task<Status> handoff(FileId file, std::string host, HandoffMode mode);
   // Cancels a handoff only if it names `host`.
   Task<Status> cancel_handoff(FileId file, std::string host);
+  // See lease/stranded_guests.h. False if this volume does not record them yet.
+  bool announce_stopped_guests(std::span<const FileId> files);
+  Task<Status> forget_stranded_guests(FileId file);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);
   // How long the takeover of the file's writer may take. Zero unless that is another host, and

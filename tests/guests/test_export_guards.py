@@ -31,6 +31,13 @@ UNIT_TESTS = {
 GUEST_TESTS = {
     "core_touches_nothing_of_a_guests": "test_hung_swap and protected",
     "cut_off_settling_is_finished": "test_the_daemon_dies_within_a_hand_over and flushed",
+    "backing_file_is_locked_for_its_guest": "test_an_overlay_without_locks_keeps_writers_off",
+    "left_over_target_is_superseded": "test_nor_can_it_if_its_source_kept and cancelled",
+    "paused_guest_does_not_escape_a_fence": "test_a_paused_guest_that_cannot_be_resumed",
+    "qemus_lock_is_vouched_for": "test_a_fenced_descriptor_cannot_take_qemus_lock_again",
+    "resume_checks_what_was_only_read": "test_a_guest_without_locks_is_not_resumed_over_a_write",
+    "stranded_guest_gets_no_target": "test_a_guest_that_cannot_be_resumed_cannot_be_migrated and blockdev and off",
+    "unexported_guest_is_remembered": "test_nor_is_it_served_another_image",
     "export_checks_history": "test_an_idle_export_does_not_attach",
     "exports_are_adopted": "test_a_peer_that_keeps_asking",
     "hand_over_excuses_only_its_own_target": "has_handed_over_to_a_second and vhost",

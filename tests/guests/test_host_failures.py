@@ -113,6 +113,8 @@ def test_host_fails_during_a_handoff(make_fleet, disk, fault, side, step):
         machine.process.kill()
     for machine in (source, target):
         machine.kill()
+    if fault == "killed":  # a guest that is woken looks like the target of that host's
+        fleet.lab.atsfs("handoff", hosts[2].mount / "disk", "--forget-lost-guests")
     again = fleet.wake(hosts[2], disk)
     again.verify(map(max, source.synced(), target.synced()))
     again.run("blkdiscard /dev/vda")

@@ -110,11 +110,8 @@ def test_a_running_daemon_lets_nothing_go_on_on_an_older_clone(story, use):
     story.host.pause()
     story.put_clone_in_place(use)
     story.host.resume()
-    if use == "reused":  # which looks like any takeover
-        story.host.wait_for_rejoin()
-    else:
-        time.sleep(3 * HEARTBEAT)
-        assert "older copy of this one" in story.host.log_tail()
-        assert story.host.wait_for_exit() != 0
-        story.host.start()
+    time.sleep(3 * HEARTBEAT)
+    assert "older copy of this one" in story.host.log_tail()
+    assert story.host.wait_for_exit() != 0
+    story.host.start()
     story.assert_guest_is_refused_and_clone_untouched()

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from cast import cut_power, fence, fill, outcome, peek, place_of_write
+from cast import cut_power, fill, outcome, peek, place_of_write
 
 from known_issues import expect, known_issue
 from lab_host import RESTART
@@ -154,17 +154,6 @@ def test_a_shared_lock_of_byte_100_keeps_out_a_peers_exclusive_lock(cast):
     first, second = (cast.holder(host.mount / "file") for host in cast.lab().hosts)
     first.do("set_lock(f, fcntl.F_RDLCK, 100)")
     expect(second.ask("set_lock(f, fcntl.F_WRLCK, 0, length=0)") is not None, "both hold their locks")
-
-
-@known_issue("a fenced host grants QEMU's lock from memory")
-def test_a_fenced_descriptor_cannot_take_qemus_lock_again(cast):
-    lab = cast.lab()
-    lock = "set_lock(f, fcntl.F_RDLCK, QEMU_WRITES)"
-    old, new = (cast.holder(host.mount / "image") for host in lab.hosts)
-    old.do(lock)
-    fence(lab, lab.hosts[0])
-    new.do(lock)
-    expect(old.ask(lock) is not None, "both hold the lock")
 
 
 @known_issue("the kernel grants a directory's lock by itself")

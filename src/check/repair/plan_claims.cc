@@ -23,6 +23,9 @@ bool is_from_the_future(const Wreck& wreck, Incarnation owner) {
 void keep_counters(const LeaseRecord& old, LeaseRecord& next) {
   next.reuse_count = old.reuse_count;
   next.handoffs = old.handoffs;
+  next.last_cancellation = old.last_cancellation;
+  next.cancelled_for = old.cancelled_for;
+  next.stranded = old.stranded;
   next.last_sharing = old.last_sharing;
   next.last_arrival = next.earlier_arrival = old.last_arrival;
 }

@@ -84,9 +84,18 @@ struct Render {
             FIELD(shorter_grace), FIELD(is_retiming)};
   }
   static Json of(const Bulletin& record) {
-    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),
-            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted),
-            FIELD(overdue_beats), FIELD(handed_off)};
+    return {FIELD(journal_tail),
+            FIELD(used_at_tail),
+            FIELD(used),
+            FIELD(held_blocks),
+            FIELD(pending_frees),
+            FIELD(tidying),
+            FIELD(hungry),
+            FIELD(wanted),
+            FIELD(overdue_beats),
+            FIELD(handed_off),
+            FIELD(has_counted_guests),
+            FIELD(stopped_on)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),     FIELD(key),
@@ -100,7 +109,8 @@ struct Render {
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),
             FIELD(time),        FIELD(took),           FIELD(records_replayed),
-            FIELD(victim_name), FIELD(recoverer_name), FIELD(victim_version)};
+            FIELD(victim_name), FIELD(recoverer_name), FIELD(victim_version),
+            FIELD(victim_key),  FIELD(victim_beats)};
   }
   static Json of(const JournalRecord& record) {
     return {FIELD(change), FIELD(file),  FIELD(file_tenure),   FIELD(logical),
@@ -111,6 +121,7 @@ struct Render {
     return {FIELD(owner), FIELD(tenure), FIELD(zeroed), FIELD(used)};
   }
   static Json of(const Hold& record) { return {FIELD(host), FIELD(tenure)}; }
+  static Json of(const CarriedOn& record) { return {FIELD(first), FIELD(last)}; }
   static Json of(const Sharing& record) { return {FIELD(host), FIELD(count)}; }
   static Json of(const LeaseRecord& record) {
     return {FIELD(generation),      FIELD(in_use),
@@ -125,7 +136,9 @@ struct Render {
             FIELD(handoffs),        FIELD(is_name_only),
             FIELD(awaits_source),   FIELD(is_asked_for),
             FIELD(last_sharing),    FIELD(last_arrival),
-            FIELD(earlier_arrival), FIELD(is_abandoned)};
+            FIELD(earlier_arrival), FIELD(is_abandoned),
+            FIELD(carried_on),      FIELD(last_cancellation),
+            FIELD(cancelled_for),   FIELD(stranded)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),

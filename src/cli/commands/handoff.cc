@@ -6,10 +6,18 @@ namespace {
 
 struct Options {
   std::string image, successor;
-  bool here = false, name_only = false, cancel = false;
+  bool here = false, name_only = false, cancel = false, forgets = false;
 };
 
+Result<int> forget_lost_guests(const std::string& image) {
+  ASSIGN(const uint64_t inode, file_at(image));
+  TRY(call_daemon(image, {{"command", "forget_lost_guests"}, {"inode", inode}}));
+  say("Any guest can now be restored or migrated to {}.\n", image);
+  return 0;
+}
+
 Result<int> run(Options options) {
+  if (options.forgets) return forget_lost_guests(options.image);
   if (options.here) {
     ASSIGN(Json state, call_daemon(options.image, {{"command", "state"}}));
     ASSIGN(options.successor, field<std::string>(state, "host"));
@@ -45,6 +53,11 @@ Action define(CLI::App& app) {
   app.add_flag("--here", options->here, "The next is this host")->excludes(to);
   app.add_flag("--cancel", options->cancel,
                "Let any host be the next again. With --to or --here, only if that host is named");
+  // It lets a guest be restored from a file although a host that once had the image is still away.
+  // It is off because only the operator can know that the guest on that host has ended.
+  app.add_flag("--forget-lost-guests", options->forgets,
+               "Only say that every guest which lost this image with its host has ended")
+      ->excludes(to, "--here", "--name-only", "--cancel");
   add_examples(app, {"atsfs handoff /srv/vms/web.raw --to host7",
                      "atsfs handoff /srv/vms/web.raw --here --name-only",
                      "atsfs handoff /srv/vms/web.raw --cancel"});

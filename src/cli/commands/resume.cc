@@ -2,6 +2,7 @@
 #include "cli/report.h"
 #include "machine/mount_table.h"
 #include "machine/process.h"
+#include "machine/stopped_guests.h"
 
 namespace atsfs::cli {
 namespace {
@@ -30,6 +31,24 @@ void print_for_people(const Json& guests) {
   if (states.contains("refused")) say("\nA refused guest must be ended, and started again.\n");
 }
 
+// Those guests here that could not have their disks on another volume back.
+Result<Json> find_hindered(const MountEntry& mount) {
+  ASSIGN(const Json here, call_daemon(mount.mountpoint, {{"command", "resume"}, {"list", true}}));
+  Json hindered = Json::array();
+  for (const Json& guest : here) {
+    for (const auto& other : other_volumes_of({guest["process"], guest["birth"]}, mount)) {
+      const Result<Json> tried = call_daemon(
+          other, {{"command", "resume"}, {"list", false}, {"trial", Json::array({guest})}});
+      Json row = tried && !tried->empty() ? tried->front() : guest;
+      const std::string problem = tried ? row.value("problem", "") : tried.error().message;
+      if (problem.empty()) continue;
+      row["problem"] = fmt::format("it also has a disk on {}: {}", other.string(), problem);
+      hindered.push_back(std::move(row));
+    }
+  }
+  return hindered;
+}
+
 // The path of an image cannot be looked up until the host has rejoined.
 Result<Json> ask_daemon(const Options& options) {
   Json request = {{"command", "resume"}, {"list", options.list}};
@@ -38,6 +57,9 @@ Result<Json> ask_daemon(const Options& options) {
   if (!std::filesystem::equivalent(options.target, mount.mountpoint, ignored) &&
       std::filesystem::absolute(options.target).lexically_normal() / "" != mount.mountpoint / "") {
     ASSIGN(request["inode"], file_at(options.target));
+  }
+  if (!options.list) {
+    ASSIGN(request["hindered"], find_hindered(mount));
   }
   return call_daemon(options.target, request);
 }

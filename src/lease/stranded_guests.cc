@@ -1,0 +1,50 @@
+#include "lease/stranded_guests.h"
+
+#include "lease/lease_rules.h"
+
+namespace atsfs {
+namespace {
+
+// Nothing if its host says that it has no stopped guest on that file.
+std::optional<StrandedGuest> ask_slots(HostTag host, FileId file, const Registry& registry,
+                                       const Geometry& geometry) {
+  for (const Peer& peer : registry.peers()) {
+    if (!peer.is_live() || tag_of_host(geometry, peer.record.name) != host) continue;
+    const Bulletin& bulletin = peer.record.bulletin;
+    if (bulletin.has_counted_guests && !(bulletin.stopped_on & bit_of_file(file)))
+      return std::nullopt;
+    return StrandedGuest{.host = host, .is_mounted = true};
+  }
+  return StrandedGuest{host};
+}
+
+}  // namespace
+
+void strand_guest(LeaseRecord& lease) {
+  // A host's earliest guest is its stalest.
+  if (std::ranges::count(lease.stranded, lease.last_holder, &Hold::host) > 0) return;
+  *std::ranges::min_element(lease.stranded, {}, &Hold::tenure) = {lease.last_holder,
+                                                                  lease.last_held_in};
+}
+
+void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
+                         const Geometry& geometry) {
+  for (Hold& hold : lease.stranded) {
+    // The last holder may be in the middle of leaving, and its slot not say so yet.
+    if (hold == Hold{} || hold.host == lease.last_holder) continue;
+    if (!ask_slots(hold.host, file, registry, geometry)) hold = {};
+  }
+}
+
+std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file,
+                                              const Registry& registry, const Geometry& geometry) {
+  std::optional<StrandedGuest> found;
+  for (const Hold& hold : lease.stranded) {
+    if (hold == Hold{} || !lease.carried_on.is_anothers(lease.last_held_in, hold.tenure)) continue;
+    const std::optional<StrandedGuest> guest = ask_slots(hold.host, file, registry, geometry);
+    if (guest && (!found || guest->is_mounted > found->is_mounted)) found = guest;
+  }
+  return found;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,33 @@
+// A guest that lost its image with its host's lease may still live, and QEMU will migrate it with
+// no call that we could fail. Its target looks like any other. So the lease lists the hosts on
+// which one may have been stranded, and each host's slot says whether it has any. No I/O.
+//
+// Invariants:
+// - A host is listed by the very write that ends its hold, so before anybody else changes the file.
+// - It is struck off only on its own word, or the operator's, or for want of room.
+#pragma once
+
+#include <optional>
+
+#include "cluster/registry.h"
+#include "layout/file.h"
+
+namespace atsfs {
+
+struct StrandedGuest {
+  HostTag host;
+  bool is_mounted = false;  // that host is, and has a stopped guest or has yet to say
+};
+
+// For Bulletin::stopped_on.
+constexpr uint32_t bit_of_file(FileId file) { return 1u << file.index.value % 32; }
+
+void strand_guest(LeaseRecord& lease);  // the last holder's
+// For these two, the slots must have been read after the record.
+void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
+                         const Geometry& geometry);
+// One whose image another has held since. Of several, one whose host is mounted.
+std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file,
+                                              const Registry& registry, const Geometry& geometry);
+
+}  // namespace atsfs

@@ -1,0 +1,407 @@
+"""A guest whose memory is older than its disk is kept off it, and a rightful one in a like place is not."""
+
+import shutil
+import time
+
+import pytest
+from bare_qemu import blockdev, drive, vhost
+from cast import NAMED_QEMU, comes_true, create, fence, name_successor, peek
+from machines import VHOST
+from mounted import MiB, run
+from processes import wait_until
+
+WRITE = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock conv=fsync"
+with_and_without_locks = pytest.mark.parametrize("locking", ["on", "off"])
+
+
+def images(lab, format="raw"):
+    """One new image, as each host sees it."""
+    create(lab.hosts[0].mount / "disk", format)
+    return [host.mount / "disk" for host in lab.hosts]
+
+
+def writing(guest, letter="A", offset=MiB):
+    assert guest.writes(letter, offset)
+    return guest
+
+
+def qcow2_has(path, letter, offset):
+    read = f"read -P {ord(letter)} {offset} 4k"
+    return run("qemu-io", "-r", "-U", "-f", "qcow2", "-c", read, path, check=False, timeout=120).returncode == 0
+
+
+def linux_guest(cast, export_options=(), **options):
+    fleet = cast.fleet(cast.lab(**options))
+    fleet.create_image(VHOST)
+    return fleet, fleet.wake(fleet.lab.hosts[0], VHOST, export_options=export_options)
+
+
+def verdict(export):
+    """The state of an export, once it has judged its guest."""
+    wait_until(lambda: export()["state"] not in ("connected", "idle"), "the export to judge its guest", 120)
+    return export()["state"]
+
+
+def bare_guest(cast, lab):
+    """A program that has written and flushed A through its FrontEnd, `disk`."""
+    host = lab.hosts[0]
+    lab.atsfs("export", create(host.mount / "disk"), "--socket", host.directory / "socket")
+    guest = cast.program(host.directory, imports="front_end").do("disk = FrontEnd('socket')")
+    assert guest.ask("disk.writes(b'A')")
+    return guest
+
+
+def wait_until_free(lab, path):
+    wait_until(lambda: lab.atsfs("can-migrate", path, "--from-any", check=False).returncode, "the release", 120)
+
+
+def migrated(cast, lab, source, disk, path):
+    """Its target, which has written."""
+    name_successor(lab, path)
+    target = cast.target(disk)
+    assert source.migrates_to(target)
+    source.quit()
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    return writing(target, "D")
+
+
+@with_and_without_locks
+@pytest.mark.parametrize("way", [blockdev, drive])
+def test_a_guest_that_cannot_be_resumed_cannot_be_migrated(cast, way, locking):
+    lab = cast.lab()
+    here, there = images(lab)
+    stale = writing(cast.qemu(blockdev(here, locking=locking)))
+    fence(lab, lab.hosts[0])
+    writing(cast.qemu(blockdev(there, locking=locking)), "B").quit()
+    assert lab.atsfs("resume", lab.hosts[0].mount, check=False).returncode == 1
+
+    if locking == "off":
+        lab.atsfs("handoff", there, "--here", "--name-only", check=False)
+    target = cast.target(way(there, locking=locking))
+    if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 10):
+        target.writes("C", MiB)
+    assert peek(there, MiB) == b"B"
+
+
+@with_and_without_locks
+def test_nothing_migrates_to_an_image_until_its_refused_guest_has_ended(cast, locking):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    stale = writing(cast.qemu(blockdev(here, locking=locking)))
+    fence(lab, lab.hosts[0])
+    guest = writing(cast.qemu(blockdev(there, locking=locking)), "B")
+    for way in (blockdev, drive):
+        assert cast.target(way(third, locking=locking)).status() == "ended"
+    assert "may live on h0" in lab.hosts[2].log_text()
+
+    stale.kill()
+    migrated(cast, lab, guest, blockdev(third, locking=locking), third)
+
+
+@with_and_without_locks
+@pytest.mark.parametrize("ending", ["kill", "stop"])
+def test_while_a_guests_host_is_away_only_a_holder_can_migrate(cast, locking, ending):
+    lab = cast.lab(hosts=3, stale_window="3s")
+    here, there, third = images(lab)
+    writing(cast.qemu(blockdev(here, locking=locking)))
+    getattr(lab.hosts[0], ending)()
+    if ending == "kill":
+        lab.atsfs("evict", lab.hosts[1].mount, "h0")
+    guest = writing(cast.qemu(blockdev(there, locking=locking)), "B")
+    migrated(cast, lab, guest, blockdev(third, locking=locking), third).quit()
+
+    wait_until_free(lab, there)
+    assert cast.target(blockdev(there, locking=locking)).status() == "ended"
+    lab.atsfs("handoff", there, "--forget-lost-guests")
+    assert cast.target(blockdev(there, locking=locking)).status() == "inmigrate"
+
+
+@with_and_without_locks
+def test_a_guest_that_is_resumed_during_its_migration_can_write_at_the_target(cast, locking):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = writing(cast.qemu(blockdev(here, locking=locking)))
+    name_successor(lab, there)
+    target = cast.target(blockdev(there, locking=locking))
+    fence(lab, lab.hosts[0])
+    lab.atsfs("resume", lab.hosts[0].mount)
+    assert writing(source, "B").migrates_to(target)
+    source.quit()
+    assert target.reads("B", MiB) and target.writes("C", MiB)
+
+
+def test_the_target_of_a_failed_migration_without_locks_cannot_write_later(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = writing(cast.qemu(drive(here, locking="off")))
+    name_successor(lab, there)
+    target = cast.target(drive(there, locking="off"), "-S")
+    assert source.migrates_to(target)
+    lab.atsfs("handoff", here, "--cancel")
+    source.qmp("cont")
+    writing(source, "B").quit()
+    writing(cast.qemu(drive(here, locking="off")), "C").quit()
+    target.qmp("cont")
+    target.writes("D", MiB)
+    assert peek(there, MiB) == b"C"
+
+
+@pytest.mark.parametrize("meanwhile", ["cancelled", "a guest there", "a guest here"])
+def test_nor_can_it_if_its_source_kept_its_descriptor(cast, meanwhile):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    target = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(target)
+    if meanwhile == "cancelled":
+        lab.atsfs("handoff", here, "--cancel")
+        source.qmp("cont")
+        writing(source, "B").quit()
+    else:
+        source.quit()
+        wait_until_free(lab, there)
+        lab.atsfs("handoff", here, "--cancel")
+        writing(cast.qemu(blockdev(here if meanwhile == "a guest here" else there, locking="off")), "B").quit()
+    target.qmp("cont")
+    assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
+
+
+def test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_of_its_own(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    guest = cast.target(blockdev(there, locking="off"))
+    assert source.migrates_to(guest)
+    source.quit()
+    wait_until_free(lab, there)
+    name_successor(lab, here)
+    lab.atsfs("handoff", here, "--cancel")
+    run("truncate", "-s", "2G", there, timeout=120)
+    assert guest.writes("B", MiB)
+
+
+def test_a_guest_without_locks_is_not_resumed_over_a_write_on_its_own_host(cast):
+    lab = cast.lab()
+    here, _ = images(lab, "qcow2")
+    guest = cast.qemu(blockdev(here, "qcow2", locking="off"))
+    assert guest.reads("\0", 0)
+    fence(lab, lab.hosts[0])
+    run("qemu-io", "-f", "qcow2", "-c", f"write -P {ord('B')} 600M 4k", "-c", "flush", here, timeout=120)
+    lab.atsfs("resume", lab.hosts[0].mount, check=False)
+    guest.writes("C", 800 * MiB)
+    assert qcow2_has(here, "B", 600 * MiB)
+
+
+def test_a_guest_that_has_only_read_is_resumed_if_nobody_wrote(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = cast.qemu(blockdev(there, locking="off"))
+    name_successor(lab, here)
+    guest = cast.target(blockdev(here, locking="off"))
+    assert source.migrates_to(guest)
+    source.quit()
+    fence(lab, lab.hosts[0])
+    lab.atsfs("resume", lab.hosts[0].mount)
+    assert guest.writes("B", MiB)
+
+
+def overlay_on(top, base):
+    """QEMU's arguments for one that takes no locks."""
+    if not top.exists():
+        run("qemu-img", "create", "-u", "-f", "qcow2", "-b", base, "-F", "raw", top, "1G", timeout=120)
+    return blockdev(top, "qcow2", "off", ",backing.driver=raw,backing.file.driver=file,"
+                    f"backing.file.filename={base},backing.file.locking=off")
+
+
+def test_an_overlay_without_locks_keeps_writers_off_its_backing_image(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    top = there.with_name("top")
+    writing(cast.qemu(blockdev(there))).quit()
+    run("qemu-img", "create", "-u", "-f", "qcow2", "-b", there, "-F", "raw", top, "1G", timeout=120)
+    overlay = cast.qemu(blockdev(top, "qcow2", "off", ",backing.driver=raw,backing.file.driver=file,"
+                                 f"backing.file.filename={there},backing.file.locking=off"))
+    assert overlay.reads("A", MiB)
+    cast.qemu(blockdev(here)).writes("B", MiB)
+    time.sleep(3)
+    assert overlay.reads("A", MiB)
+
+
+def test_so_it_does_on_its_own_host_and_after_a_migration_until_it_ends(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = writing(cast.qemu(overlay_on(here.with_name("top"), here)))
+    guest = migrated(cast, lab, source, overlay_on(there.with_name("top"), there), there.with_name("top"))
+    for path in (here, there):
+        for locking in ("on", "off"):
+            rival = cast.qemu(drive(path, locking=locking))
+            assert not rival.writes("B", 2 * MiB)
+            rival.kill()
+    guest.quit()
+    writing(cast.qemu(drive(here, locking="off")))
+
+
+def test_an_overlay_is_restored_on_an_image_whose_writers_host_never_came_back(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    writing(cast.qemu(blockdev(here)))
+    lab.hosts[0].kill()
+    lab.atsfs("evict", lab.hosts[1].mount, "h0")
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    wait_until_free(lab, there)
+    assert cast.target(overlay_on(there.with_name("top"), there)).status() == "inmigrate"
+
+
+def test_a_guest_is_not_resumed_beneath_an_overlay_that_lies_elsewhere(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    writing(cast.qemu(blockdev(here)))
+    fence(lab, lab.hosts[0])
+    assert cast.qemu(overlay_on(lab.directory / "top", there)).reads("A", MiB)
+    assert "perhaps under an overlay" in lab.atsfs("resume", lab.hosts[0].mount, check=False).stdout
+
+
+def test_a_guest_that_has_lost_a_disk_on_one_volume_is_not_resumed_on_another(cast):
+    taken, spared = labs = cast.lab(), cast.lab()
+    guest = cast.program("/", name=NAMED_QEMU)
+    for lab in labs:
+        guest.do(f"f = os.open('{images(lab)[0]}', os.O_RDWR); os.pwrite(f, b'A' * 4096, 0); os.fsync(f)")
+        fence(lab, lab.hosts[0])
+    cast.holder(taken.hosts[1].mount / "disk").do("os.pwrite(f, b'B' * 4096, 0); os.fsync(f)")
+    assert taken.atsfs("resume", taken.hosts[0].mount, check=False).returncode == 1
+    spared.atsfs("resume", spared.hosts[0].mount, check=False)
+    assert guest.ask("os.pwrite(f, b'C' * 4096, 0)") != 4096
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_the_order_of_two_volumes_resumes_is_no_matter(cast, is_taken):
+    first, second = labs = cast.lab(), cast.lab()
+    guest = cast.program("/", name=NAMED_QEMU).do("files = []")
+    for lab in labs:
+        guest.do(f"files.append(os.open('{images(lab)[0]}', os.O_RDWR)); os.pwrite(files[-1], b'A' * 4096, 0)")
+        fence(lab, lab.hosts[0])
+    if is_taken:
+        cast.holder(second.hosts[1].mount / "disk").do("os.pwrite(f, b'B' * 4096, 0); os.fsync(f)")
+    for number, lab in enumerate(labs):
+        assert lab.atsfs("resume", lab.hosts[0].mount, check=False).returncode == is_taken
+        assert (guest.ask(f"os.pwrite(files[{number}], b'C' * 4096, 0)") != 4096) == is_taken
+
+
+def test_a_fenced_descriptor_cannot_take_qemus_lock_again(cast):
+    lab = cast.lab()
+    lock = "set_lock(f, fcntl.F_RDLCK, QEMU_WRITES)"
+    old, new = (cast.holder(host.mount / "image") for host in lab.hosts)
+    old.do(lock)
+    fence(lab, lab.hosts[0])
+    new.do(lock)
+    assert old.ask(lock) is not None
+    assert old.ask("set_lock(f, fcntl.F_RDLCK, 102)") is not None
+    assert old.ask("set_lock(f, fcntl.F_UNLCK, QEMU_WRITES)") is not None
+
+
+def test_a_guest_whose_export_was_forced_off_is_not_served_a_newer_disk(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    guest = bare_guest(cast, lab)
+    lab.atsfs("unexport", host.mount / "disk", "--force")
+    writer = cast.holder(peer.mount / "disk")
+    wait_until(lambda: writer.ask("os.pwrite(f, b'B' * 4096, 0)") == 4096, "the image to be free")
+    writer.do("os.fsync(f); os.close(f)")
+    lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
+    guest.ask("disk.connect() and disk.writes(b'C', seconds=15)")
+    assert peek(host.mount / "disk") == b"B"
+
+
+def test_nor_is_it_served_another_image(cast):
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    guest = bare_guest(cast, lab)
+    lab.atsfs("unexport", host.mount / "disk", "--force")
+    host.stop()
+    host.start()
+    lab.atsfs("export", create(host.mount / "other"), "--socket", host.directory / "socket")
+    assert guest.ask("disk.connect()")
+    assert verdict(lambda: host.call("exports")[0]) == "refused"
+
+
+def test_a_paused_guest_that_cannot_be_resumed_cannot_be_migrated_to_a_socket(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    lab.atsfs("export", create(host.mount / "disk"), "--socket", host.directory / "socket")
+    source = cast.qemu(vhost(host.directory / "socket"))
+    assert verdict(lambda: host.call("exports")[0]) == "serving"
+    time.sleep(3)  # for the firmware to give up booting
+    source.qmp("stop")
+    fence(lab, host)
+    cast.holder(peer.mount / "disk").do("os.pwrite(f, b'B' * 4096, MiB); os.close(f)")
+    assert lab.atsfs("resume", host.mount, check=False).returncode == 1
+
+    lab.atsfs("export", peer.mount / "disk", "--socket", peer.directory / "socket")
+    target = cast.target(vhost(peer.directory / "socket"))
+    if source.migrates_to(target):
+        source.kill()
+        target.qmp("cont")
+        assert verdict(lambda: peer.call("exports")[0]) == "refused"
+
+
+def test_the_first_of_two_targets_is_refused_although_its_guest_had_no_driver(cast):
+    fleet, source = linux_guest(cast, hosts=3)
+    driver = "echo virtio0 > /sys/bus/virtio/drivers/virtio_blk/{}"
+    first, second = (fleet.target(host, VHOST, arguments=["-S"]) for host in fleet.lab.hosts[1:])
+    source.run(driver.format("unbind"))
+    source.migrate_to(first)
+    wait_until(lambda: source.status() == "postmigrate", "the source to stop")
+    source.qmp("cont")
+    source.run(driver.format("bind"))
+    source.run(WRITE.format("A"))
+    source.migrate_to(second)
+    source.process.kill()
+    first.qmp("cont")
+    first.send(driver.format("bind"))
+    assert verdict(first.export) != "serving"
+
+
+def test_a_guest_that_is_resumed_during_its_migration_is_served_at_the_target(cast):
+    fleet, source = linux_guest(cast, export_options=["--hold"])
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    source.run(WRITE.format("A"))
+    name_successor(lab, peer.mount / "disk")
+    target = fleet.target(peer, VHOST, export_options=["--hold"])
+    source.begin_migration(target, bytes_per_second=10**5)
+    source.wait_for_migration("active")
+    fence(lab, host)
+    lab.atsfs("resume", host.mount)
+    source.run(WRITE.format("B"))
+    source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    source.wait_for_migration("completed")
+    target.wait_for_migration("completed")
+    source.process.kill()
+    assert verdict(target.export) == "serving"
+
+
+@pytest.mark.parametrize("commands", [1, 5])
+def test_a_guest_is_not_resumed_over_a_rollback(cast, commands):
+    lab = cast.lab(hosts=1)
+    host, lun, snapshot = lab.hosts[0], lab.san.directory / "lun", lab.directory / "snapshot"
+    guest = bare_guest(cast, lab)
+    host.stop()
+    lab.san.stop()
+    run("cp", "-a", "--sparse=always", lun, snapshot)
+    lab.san.start()
+    host.start()
+    assert guest.ask("disk.connect() and disk.writes(b'B')")
+    host.stop()
+    lab.san.stop()
+    shutil.rmtree(lun)
+    snapshot.rename(lun)
+    lab.san.start()
+
+    for _ in range(commands):
+        lab.atsfs("upgrade", lab.url)  # which takes the host's slot, as the next host does
+    lab.add_host()
+    time.sleep(8)
+    host.start()
+    lab.atsfs("resume", host.mount, check=False)
+    assert guest.ask("disk.connect() and disk.read(seconds=10)") != b"A"
