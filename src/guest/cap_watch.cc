@@ -15,13 +15,18 @@ uint64_t count_requests(const Activity::Meter& meter) {
   return requests;
 }
 
-Task<Status> store(Volume& volume, FileId file, Caps caps) {
-  if (!caps) {
-    const Status removed = co_await volume.remove_xattr(file, caps_xattr);
-    co_return failed_with(removed, Code::no_attribute) ? ok() : removed;
-  }
-  const Status stored =
-      co_await volume.set_xattr(file, caps_xattr, encode_caps(caps), XattrMode::any);
+// What the request leaves out stays as it is.
+Caps with_request(Caps caps, const Json& request) {
+  return {field<uint64_t>(request, "iops").value_or(caps.requests),
+          field<uint64_t>(request, "bandwidth").value_or(caps.bytes)};
+}
+
+Task<Status> store(Volume& volume, FileId file, const Json& request, Caps& caps) {
+  auto edit = [&](const std::string& text) {
+    caps = with_request(decode_caps(text), request);
+    return caps ? std::optional(encode_caps(caps)) : std::nullopt;
+  };
+  const Status stored = co_await volume.edit_xattr(file, caps_xattr, edit);
   if (!failed_with(stored, Code::no_space)) co_return stored;
   co_return fail(Code::no_space,
                  "the image's extended attributes leave no room for its limit; see them with "
@@ -81,11 +86,10 @@ Task<Result<Json>> CapWatch::limit(Json request) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
   const FileId file = FileId::from_inode_number(inode);
   CO_ASSIGN(const Caps before, co_await read(file));
-  const Caps caps{field<uint64_t>(request, "iops").value_or(before.requests),
-                  field<uint64_t>(request, "bandwidth").value_or(before.bytes)};
+  Caps caps = with_request(before, request);
   if (caps != before) {
     const std::shared_ptr<Volume> volume = host_.volume();
-    CO_TRY(co_await store(*volume, file, caps));
+    CO_TRY(co_await store(*volume, file, request, caps));
     spdlog::info("the limit of inode {} is now: {}", inode, describe_caps(caps));
   }
   host_.activity().meter(file)->limiter.set(caps);

@@ -149,7 +149,7 @@ Task<Status> move_time_on(ImageContext& context, const FileRecords& records, con
       return Decision::leave;
     next.modified = context.session.runtime().wall_time();
     next.modified_basis = root.written_at;
-    next.changed = next.modified + 1ns;
+    next.note_change(next.modified, true);
     return Decision::write;
   });
 }

@@ -259,10 +259,12 @@ Task<> LeaseHolder::load(Condition if_unlinked) {
   replace_content(root ? *root : blank, lease_.is_writer() ? lease_.tenure() : Tenure{});
   // A writer that died took the time of its last writes with it.
   const RootPage& found = content_->root();
-  if (context_.records_times && lease_.is_writer() && found.unclean &&
-      found.last_writer != context_.session.self() &&
-      !records.inode.has_a_set_time(found.written_at)) {
-    content_->note_write(context_.session.runtime().wall_time());
+  if (context_.records_times && lease_.is_writer() && found.unclean) {
+    if (records.inode.has_a_set_time(found.written_at)) {
+      content_->note_set_time();
+    } else if (found.last_writer != context_.session.self()) {
+      content_->note_write(context_.session.runtime().wall_time());
+    }
   }
   move_to(state_under_lease());
 }

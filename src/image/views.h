@@ -3,7 +3,7 @@
 // A view is the last checkpoint, and what the writer's journal adds to it. So no read waits for the
 // writer. Each answer is checked afterwards, and thrown away if a block may have been reused since
 // the view was loaded (P6): if the lease record says so, or if a block came from the journal of a
-// writer that has now ended.
+// writer that has now ended. A truncate counts as a reuse.
 #pragma once
 
 #include "image/lease_holder.h"

@@ -58,7 +58,8 @@ struct LeaseRecord {
   // The writer is only giving back discarded blocks. It changes no content, so readers may stay,
   // and it is brief, so others wait for it.
   bool background = false;
-  // Raised before a block that a published map once showed is freed. See image/views.h.
+  // Raised before a block that a published map once showed is freed, and before a truncate zeroes
+  // anything. See image/views.h.
   uint32_t reuse_count = 0;
   bool tidy_due = false;  // it was released with blocks still to be given back
   bool damaged = false;   // an older version's replay could not read its map
@@ -146,9 +147,18 @@ struct InodeRecord {
   WallTime modified, modified_basis;
   std::string name;
 
-  // By utimes. A writer that records its latest write here gives `changed` the same time.
+  // By utimes, and not by a writer that records its latest write here. Then `changed` is an odd
+  // number of nanoseconds from `modified`, and every other change keeps it so.
+  bool is_time_set() const {
+    return (changed.time_since_epoch() % 2ns != 0ns) != (modified.time_since_epoch() % 2ns != 0ns);
+  }
   bool has_a_set_time(WallTime written_at) const {
-    return modified_basis == written_at && modified != changed;
+    return modified_basis == written_at && is_time_set();
+  }
+  void note_change(WallTime now) { note_change(now, is_time_set()); }
+  void note_change(WallTime now, bool has_set_the_time) {
+    changed = now;
+    if (is_time_set() != has_set_the_time) changed += 1ns;
   }
 
   static void fields(auto& codec, auto& self) {

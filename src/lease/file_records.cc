@@ -1,5 +1,7 @@
 #include "lease/file_records.h"
 
+#include "claim/claim.h"
+
 namespace atsfs {
 namespace {
 
@@ -32,6 +34,18 @@ Task<Result<FileRecords>> read_file(HostSession& session, FileId file) {
     if (records && !is_generation(records->lease, file)) co_return fail(file_is_gone());
     if (records || attempt == read_attempts) co_return records;
   }
+}
+
+// It loads first, so whichever of two equal raises wins has come after this call began.
+Task<Status> outdate_views(HostSession& session, FileId file) {
+  Claim<LeaseRecord> lease(session, session.geometry().lease(file.index));
+  const Status raised = co_await lease.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file)) return Decision::leave;
+    ++next.reuse_count;
+    return Decision::write;
+  });
+  // No view passes its check against a damaged lease.
+  co_return failed_with(raised, Code::damaged) ? ok() : raised;
 }
 
 }  // namespace atsfs

@@ -1,5 +1,5 @@
-// Reading what the file table says about one file. This needs no lease, and the answer may be out
-// of date as soon as it is given.
+// What the file table says about one file. Reading it needs no lease, and the answer may be out of
+// date as soon as it is given.
 #pragma once
 
 #include "claim/host_session.h"
@@ -19,6 +19,8 @@ Result<FileRecords> decode_file(std::span<const uint8_t> pair, const Geometry& g
                                 FileIndex index);
 // Code::stale unless that generation is in use.
 Task<Result<FileRecords>> read_file(HostSession& session, FileId file);
+// Raises `reuse_count`: see image/views.h. For the writer, at any time.
+Task<Status> outdate_views(HostSession& session, FileId file);
 Error file_is_gone();
 Error map_is_incomplete();
 

@@ -273,7 +273,8 @@ Task<Status> Lease::forget_lock() {
 }
 
 Task<Status> Lease::raise_reuse_count() {
-  return amend([](LeaseRecord& next) { ++next.reuse_count; });
+  CO_TRY(co_await claim_.load());  // or an earlier outdate_views() could pass for this
+  co_return co_await amend([](LeaseRecord& next) { ++next.reuse_count; });
 }
 
 Task<Status> Lease::renew(bool has_root) {

@@ -33,11 +33,13 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
                 if (guard("discard_recalls_shortcuts")) shortcuts_.recall_all();
               }),
       touching_(session_.runtime()),
+      grown_(session_.runtime()),
       is_marked_as_changed_(was_changed_in(root.page, tenure)),
       scrub_due_(may_have_data_beyond_its_end(root.page)) {}
 
 Task<Status> Content::touch() {
   auto permit = co_await touching_.acquire();
+  if (has_a_set_time()) CO_TRY(co_await undo_set_time());
   if (touched_) co_return ok();
   CO_TRY(co_await scrub());
   // Else the tenure has been adopted, and its predecessor's record is durable.
@@ -55,6 +57,22 @@ Task<Status> Content::mark_as_changed() {
   map_->amend_root().last_writer = session_.self();
   map_->amend_root().last_writers_tenure = tenure();
   if (guard("touch_before_first_change")) CO_TRY(co_await context_.journal.flush(Lane::metadata));
+  co_return ok();
+}
+
+void Content::note_set_time() {
+  ++times_set_;
+  shortcuts_.recall_all();
+}
+
+Task<Status> Content::undo_set_time() {
+  const uint64_t undone = times_set_;
+  // Else the record of the first change will do it.
+  if (touched_ || is_marked_as_changed_) {
+    map_->amend_root().written_at = session_.runtime().wall_time();
+    CO_TRY(co_await JournalledMap::checkpoint({map_}, Lane::metadata));
+  }
+  times_undone_ = undone;
   co_return ok();
 }
 
@@ -111,14 +129,20 @@ Task<Status> Content::write(uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from);
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
-  Starved starved;
-  CO_TRY(co_await write_what_fits(offset, from, starved));
-  if (starved.empty()) co_return ok();
-  auto piece = [&](uint64_t at, Buffers part) {
-    auto again = [this, at, part, &starved] { return write_what_fits(at, part, starved); };
-    return retry_while_starved(block_at(at), starved, again);
-  };
+  // A guest's long overwrite may be made in part, so each of its blocks can go as soon as it has
+  // one.
+  const bool goes_by_block = length > block_bytes && offset + length <= root().size;
+  if (!goes_by_block) co_return co_await write_at_once(offset, from);
+  auto piece = [this](uint64_t at, Buffers part) { return write_at_once(at, part); };
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
+}
+
+Task<Status> Content::write_at_once(uint64_t offset, Buffers from) {
+  Starved starved;
+  auto attempt = [&] { return write_if_it_fits(offset, from, starved); };
+  CO_TRY(co_await attempt());
+  while (starved) CO_TRY(co_await retry_while_starved(starved, attempt));
+  co_return ok();
 }
 
 bool Content::may_starve(uint64_t offset, uint64_t length) {
@@ -130,9 +154,10 @@ bool Content::may_starve(uint64_t offset, uint64_t length) {
   return false;
 }
 
-Task<Status> Content::retry_while_starved(LogicalBlock logical, Starved& starved, Attempt again) {
+Task<Status> Content::retry_while_starved(Starved& starved, Attempt again) {
   const Duration deadline = context_.deadline(session_.patience());
-  while (starved.erase(logical)) {
+  for (const Starved wanted = starved; starved && starved == wanted;) {
+    starved.reset();
     ++waiting_for_blocks_;
     const Status supplied = co_await context_.pool.wait_for_block(deadline);
     --waiting_for_blocks_;
@@ -142,34 +167,62 @@ Task<Status> Content::retry_while_starved(LogicalBlock logical, Starved& starved
   co_return ok();
 }
 
-Task<Status> Content::write_what_fits(uint64_t offset, Buffers from, Starved& starved) {
-  const uint64_t length = total_bytes(from);
-  const uint64_t begin = round_down(offset, page_bytes);
-  const uint64_t end = round_up(offset + length, page_bytes);
+Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& starved) {
+  const uint64_t length = total_bytes(from), end = offset + length;
+  const uint64_t first_page = round_down(offset, page_bytes), pages_end = round_up(end, page_bytes);
   const bool shares = is_whole_pages(offset, length) || !guard("partial_page_is_exclusive");
-  auto locking = shares ? ranges_.shared(begin, end) : ranges_.exclusive(begin, end);
+  auto locking =
+      shares ? ranges_.shared(first_page, pages_end) : ranges_.exclusive(first_page, pages_end);
   auto ticket = co_await locking;
-  CO_TRY(check_extension(offset + length));
+  CO_TRY(check_extension(end));
+  // Else a write that is refused for space would have made its first part.
+  const bool needs_all_blocks = !is_within_block(offset, length) && guard("write_is_placed_first");
+  for (LogicalBlock next = block_at(offset); needs_all_blocks && next < block_after(end); ++next) {
+    if (locate(Intent::write, next).is_block()) continue;
+    CO_ASSIGN(const Location target, co_await make_live(next, Need::write));
+    if (target.is_block()) continue;
+    starved = next;
+    co_return ok();
+  }
 
   note_write(session_.runtime().wall_time());
-  if (is_within_block(offset, length)) co_return co_await write_piece(offset, from, starved);
-  auto piece = [&](uint64_t at, Buffers part) { return write_piece(at, part, starved); };
-  co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
+  if (end <= root().size) co_return co_await write_pieces(offset, from, starved);
+  if (!guard("size_follows_the_data")) CO_TRY(co_await grow_to(end));
+  const uint64_t turn = *growing_.insert(++growing_writes_).first;
+  const Status written = co_await write_pieces(offset, from, starved);
+  // An earlier one that has not landed would show as zeros. One that has failed may have landed.
+  while (!starved && *growing_.begin() != turn) co_await grown_.wait();
+  Status grown;
+  if (!starved) grown = co_await grow_to(end);
+  if (!grown) require_scrub();
+  growing_.erase(turn);
+  grown_.notify_all();
+  CO_TRY(written);
+  CO_TRY(grown);
+  co_return starved ? ok() : co_await map_->written();
+}
+
+Task<Status> Content::write_pieces(uint64_t offset, Buffers from, Starved& starved) {
+  const uint64_t length = total_bytes(from);
+  if (is_within_block(offset, length)) return write_piece(offset, from, starved);
+  auto piece = [this, &starved](uint64_t at, Buffers part) {
+    return write_piece(at, part, starved);
+  };
+  return in_parallel(session_.runtime(), offset, from, length, piece);
 }
 
 Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starved) {
   const LogicalBlock logical = block_at(offset);
-  const uint64_t end = offset + total_bytes(from);
-  Location target = locate(Intent::write, logical, end);
+  Location target = locate(Intent::write, logical);
   if (!target.is_block()) {
-    if (end - offset == block_bytes) {
+    if (total_bytes(from) == block_bytes) {
       CO_ASSIGN(bool filled, co_await fill_hole(offset, from));
       if (filled) co_return co_await map_->written();
     }
     // The record is only queued here, and goes out beside the data.
-    CO_ASSIGN(target, co_await make_live(logical, end));
+    CO_ASSIGN(target, co_await make_live(logical, Need::write));
     if (!target.is_block()) {
-      starved.insert(logical);
+      starved = logical;
       co_return ok();
     }
   } else if (!guard("second_write_waits_for_mapping")) {
@@ -190,7 +243,7 @@ Location Content::try_place(uint64_t begin, uint64_t end) {
 
   const bool is_whole = begin == offset_of(logical) && end - begin >= block_bytes;
   if (is_whole && context_.pool.would_lend()) return found;  // for fill_hole()
-  const Location mapped = map_ready_block(logical, end);
+  const Location mapped = map_ready_block(logical, Need::write);
   if (mapped.is_block()) reached("hole_mapped_for_a_worker");
   return mapped;
 }
@@ -221,33 +274,30 @@ Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
     co_return false;
   }
   reached("hole_filled_without_zeroing");
-  commit_new_block(logical, loan->block(), loan->spend(), offset + block_bytes);
+  commit_new_block(logical, loan->block(), loan->spend(), Need::write);
   co_return true;
 }
 
-Task<Result<Location>> Content::make_live(LogicalBlock logical, uint64_t end) {
+Task<Result<Location>> Content::make_live(LogicalBlock logical, Need need) {
   for (;;) {
     if (!map_->can_step(logical)) CO_TRY(co_await map_->prepare_step(logical));
     const Location found = locate(Intent::write, logical);
-    if (found.is_block()) {
-      commit_growth(end);
-      co_return locate(Intent::write, logical, end);
-    }
+    if (found.is_block()) co_return found;
     if (found.is_discarded()) {
       CO_TRY(co_await discards_.revive({logical, found.block}));
       continue;
     }
     ATSFS_ASSERT(found.is_hole());
-    if (map_->has_page(logical)) co_return map_ready_block(logical, end);
+    if (map_->has_page(logical)) co_return map_ready_block(logical, need);
     if (!add_map_block(logical)) co_return found;
   }
 }
 
-Location Content::map_ready_block(LogicalBlock logical, uint64_t end) {
+Location Content::map_ready_block(LogicalBlock logical, Need need) {
   HeldRegion* region = context_.pool.source();
   if (!region) return {Location::Kind::hole};
   const Block block = region->first_ready();
-  commit_new_block(logical, block, region, end);
+  commit_new_block(logical, block, region, need);
   context_.pool.note_taken();
   return {Location::Kind::block, block, map_->last_record()};
 }
@@ -264,23 +314,27 @@ bool Content::add_map_block(LogicalBlock logical) {
   return true;
 }
 
-void Content::commit_new_block(LogicalBlock logical, Block block, HeldRegion* region,
-                               uint64_t end) {
-  commit_growth(end);
+void Content::commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, Need need) {
   map_->commit({.change = Change::map, .logical = logical, .block = block}, region);
-  if (end > 0) ++context_.first_writes;
+  if (need == Need::write) ++context_.first_writes;
 }
 
-void Content::commit_growth(uint64_t end) {
-  if (end <= root().size) return;
-  ATSFS_ASSERT(!scrub_due_);
-  map_->commit({.change = Change::resize, .value = end});
+Task<Status> Content::grow_to(uint64_t end) {
+  CO_TRY(co_await map_->prepare_step());
+  CO_TRY(check_extension(end));
+  if (end > root().size) map_->commit({.change = Change::resize, .value = end});
+  co_return ok();
+}
+
+void Content::require_scrub() {
+  scrub_due_ = true;
+  touched_ = false;
 }
 
 Status Content::check_extension(uint64_t end) const {
   if (end <= root().size || !scrub_due_) return ok();
   TRY(session_.alive());
-  return fail(Code::io, "an earlier truncate of this file failed halfway; try again");
+  return fail(Code::io, "an earlier change of this file's size failed halfway; try again");
 }
 
 Task<Status> Content::sync() {

@@ -7,7 +7,10 @@
 //   second write into a new block cannot be acknowledged before the first one's mapping.
 // - Every command holds the range lock, so no I/O to a block is in flight once it is discarded.
 // - Nothing waits for space under the range lock: that wait can last for a peer's takeover (P9).
-// - Beyond the end of the file there are only zeros, unless `scrub_due_`, which forbids growing.
+// - Beyond the end of the file there are only zeros, unless `scrub_due_`, which forbids growing, or
+//   a write that has them locked is landing there. The size follows its data, and the data of every
+//   such write before it, so no reader on any host takes those zeros for the file's.
+// - A write that grows the file, or has at most a MiB, sends nothing until it has all its blocks.
 // - After finish(), nothing that was sent for this file is unflushed, on any path through here.
 #pragma once
 
@@ -31,6 +34,8 @@ class Content {
   std::optional<WallTime> unrecorded_time() const;
   WallTime time_in_inode() const { return time_in_inode_; }
   void note_time_in_inode(WallTime time) { time_in_inode_ = time; }
+  // The next change must first undo that, since no crash would.
+  void note_set_time();
 
   Shortcuts& shortcuts() { return shortcuts_; }
   // What a Shortcut holds in place of a lock for each request.
@@ -48,8 +53,8 @@ class Content {
   bool is_starved() const { return waiting_for_blocks_ > 0 && is_host_hungry(); }
   bool may_starve(uint64_t offset, uint64_t length);
 
-  // Before a tenure's first change.
-  bool is_touched() const { return touched_; }
+  // Before a tenure's first change, and the first after a time has been set.
+  bool is_touched() const { return touched_ && !has_a_set_time(); }
   Task<Status> touch();
 
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
@@ -73,30 +78,36 @@ class Content {
  private:
   bool is_host_hungry() const { return context_.heartbeat.bulletin().hungry; }
   Task<Status> mark_as_changed();
-  using Starved = std::set<LogicalBlock>;  // the parts of a change that the pool had no block for
+  bool has_a_set_time() const { return times_set_ != times_undone_; }
+  Task<Status> undo_set_time();
+  using Starved = std::optional<LogicalBlock>;  // what the pool had no block for
   using Attempt = std::function<Task<Status>()>;
+  enum class Need { write, reservation };
   enum class Locking { by_page, by_caller };
 
   Location locate(Intent intent, LogicalBlock logical, uint64_t end = 0) {
     return map_->locate(the_core, intent, logical, end);
   }
   Task<Status> read_piece(uint64_t offset, Buffers into);
-  Task<Status> write_what_fits(uint64_t offset, Buffers from, Starved& starved);
-  // Waits for space and calls `again`, for as long as that leaves `logical` starved.
-  Task<Status> retry_while_starved(LogicalBlock logical, Starved& starved, Attempt again);
+  Task<Status> write_at_once(uint64_t offset, Buffers from);
+  Task<Status> write_if_it_fits(uint64_t offset, Buffers from, Starved& starved);
+  // Waits for space and calls `again`, for as long as that leaves the same block starved.
+  Task<Status> retry_while_starved(Starved& starved, Attempt again);
+  Task<Status> write_pieces(uint64_t offset, Buffers from, Starved& starved);
   Task<Status> write_piece(uint64_t offset, Buffers from, Starved& starved);
   // Writes a whole block into a hole without waiting for zeros. False if it did nothing.
   Task<Result<bool>> fill_hole(uint64_t offset, Buffers from);
-  // Gives `logical` a block, and makes the file at least `end` bytes long, which is 0 for a
-  // reservation. It stays a hole if the pool is dry.
-  Task<Result<Location>> make_live(LogicalBlock logical, uint64_t end);
+  // Makes the file at least so long. The caller has its last byte locked.
+  Task<Status> grow_to(uint64_t end);
+  Status check_extension(uint64_t end) const;
+  void require_scrub();
+  // Gives `logical` a block. It stays a hole if the pool is dry.
+  Task<Result<Location>> make_live(LogicalBlock logical, Need need);
   // The rest go within a step that the caller has prepared. The first two take a zeroed block from
   // the pool, unless it is dry.
-  Location map_ready_block(LogicalBlock logical, uint64_t end);
+  Location map_ready_block(LogicalBlock logical, Need need);
   bool add_map_block(LogicalBlock logical);
-  void commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, uint64_t end);
-  void commit_growth(uint64_t end);
-  Status check_extension(uint64_t end) const;
+  void commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, Need need);
 
   Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
   Task<Status> extend(uint64_t end);
@@ -113,8 +124,12 @@ class Content {
   Shortcuts shortcuts_;
   RangeLock ranges_;
   Semaphore touching_;
+  std::set<uint64_t> growing_;  // the turns of the writes that are landing beyond the end
+  uint64_t growing_writes_ = 0;
+  Signal grown_;
   std::atomic<WallTime> written_at_;
   WallTime time_in_inode_;
+  uint64_t times_set_ = 0, times_undone_ = 0;
   uint64_t waiting_for_blocks_ = 0;
   bool touched_ = false, is_marked_as_changed_, scrub_due_;
 };

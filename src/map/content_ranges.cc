@@ -1,6 +1,7 @@
 // Changes that carry no data, and may span terabytes: they cost what is mapped, go a page at a
 // time, and lock only what they are working on.
 #include "base/hooks.h"
+#include "lease/file_records.h"
 #include "map/content.h"
 
 namespace atsfs {
@@ -26,7 +27,7 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
     Starved starved;
     auto attempt = [&] { return reserve_if_it_fits(logical, starved); };
     CO_TRY(co_await attempt());
-    CO_TRY(co_await retry_while_starved(logical, starved, attempt));
+    CO_TRY(co_await retry_while_starved(starved, attempt));
   }
   if (!keep_size) CO_TRY(co_await extend(offset + length));
   co_return co_await map_->written();
@@ -34,17 +35,14 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
 
 Task<Status> Content::reserve_if_it_fits(LogicalBlock logical, Starved& starved) {
   auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
-  CO_ASSIGN(const Location target, co_await make_live(logical, 0));
-  if (!target.is_block()) starved.insert(logical);
+  CO_ASSIGN(const Location target, co_await make_live(logical, Need::reservation));
+  if (!target.is_block()) starved = logical;
   co_return ok();
 }
 
 Task<Status> Content::extend(uint64_t end) {
   auto ticket = co_await ranges_.shared(end - 1, end);
-  CO_TRY(check_extension(end));
-  CO_TRY(co_await map_->prepare_step());
-  commit_growth(end);
-  co_return ok();
+  co_return co_await grow_to(end);
 }
 
 Task<Status> Content::truncate(uint64_t size) {
@@ -58,10 +56,7 @@ Task<Status> Content::truncate(uint64_t size) {
   if (grows || root().mapped_end <= block_at(size)) co_return co_await map_->written();
 
   Status status = co_await clear_beyond_end();
-  if (!status) {
-    scrub_due_ = true;
-    touched_ = false;
-  }
+  if (!status) require_scrub();
   co_return status;
 }
 
@@ -78,6 +73,8 @@ Task<Status> Content::scrub() {
 Task<Status> Content::clear_beyond_end() {
   // The size goes first, which makes a truncate atomic: after a crash the next writer scrubs.
   CO_TRY(co_await context_.journal.flush(Lane::metadata));
+  // A peer's view with the old size would show the zeros as the file's.
+  if (guard("truncate_outdates_views")) CO_TRY(co_await outdate_views(session_, root().file));
   const LogicalBlock end = block_after(root().size);
   CO_TRY(co_await zero_part_of_block(root().size, offset_of(end)));
   CO_TRY(co_await discard(end, logical_end, Locking::by_caller));

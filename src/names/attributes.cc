@@ -18,12 +18,13 @@ Error outcome_is_unknown() {
           "who came first; look whether the change was made"};
 }
 
-Status edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name,
-                   const std::optional<std::string>& value, XattrMode mode) {
+Status edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name, const XattrEdit& edit,
+                   XattrMode mode) {
   auto found = std::ranges::find(xattrs, name, &Xattr::name);
   const bool exists = found != xattrs.end();
-  if (!exists && (!value || mode == XattrMode::replace)) return fail(no_such_xattr());
+  if (!exists && mode == XattrMode::replace) return fail(no_such_xattr());
   if (exists && mode == XattrMode::create) return fail(Code::exists, "the attribute exists");
+  const std::optional<std::string> value = edit(exists ? found->value : std::string());
   if (exists) xattrs.erase(found);
   if (value) xattrs.push_back({name, *value});
   return ok();
@@ -68,7 +69,7 @@ Task<Status> FileAttributes::record_time(std::shared_ptr<Content> content) {
     next.modified_basis = content->root().written_at;
     const bool has_changed_since =
         *time < next.changed && next.changed <= session_.runtime().wall_time();
-    if (!has_changed_since) next.changed = *time;
+    next.note_change(has_changed_since ? next.changed : *time, false);
     return Decision::write;
   }));
   // Unless a time has been set meanwhile, which stands for later writes too.
@@ -118,17 +119,14 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileK
   co_return summary(root.page);
 }
 
-// QEMU asks for the size before it locks an image, and never again. If its lock takes the writer
-// over, it must already have the size that the replay will give, or it reads zeros past the old
-// end. So a file that is open here has the size in its writer's journal. Ask before reading the
-// root.
-Task<Result<Unpublished>> FileAttributes::unpublished(FileId file) {
+// A size that was fsynced may be only in its writer's journal, and stays so while that is stalled.
+// Ask before reading the root.
+Task<Result<Unpublished>> FileAttributes::unpublished(FileId file, LeaseRecord lease) {
   const std::shared_ptr<Image> image = images_.find(file);
-  const bool is_open_without_lease =
-      image && !image->try_read() && guard("open_file_has_its_writers_size");
-  if (!is_open_without_lease) co_return Unpublished{};
-  CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
-  PeerJournal journal(session_, context_.registry, file.index, records.lease);
+  const bool is_without_lease =
+      !(image && image->try_read()) && guard("open_file_has_its_writers_size");
+  if (!is_without_lease) co_return Unpublished{};
+  PeerJournal journal(session_, context_.registry, file.index, lease);
   std::optional<PeerJournal::Records> found;
   while (!found && !journal.is_overtaken()) {
     CO_ASSIGN(found, co_await journal.read_on());
@@ -136,6 +134,16 @@ Task<Result<Unpublished>> FileAttributes::unpublished(FileId file) {
   Unpublished changes;
   if (found) changes.add(*found);
   co_return changes;
+}
+
+// A lookup saves itself a read, unless it could set back the size of a file that is open here.
+// QEMU asks for that before it locks an image, and never again. If its lock takes the writer over,
+// it must already have the size that the replay will give, or it reads zeros past the old end.
+Task<Result<Unpublished>> FileAttributes::unpublished_if_open(FileId file) {
+  const std::shared_ptr<Image> image = images_.find(file);
+  if (!image || image->try_read()) co_return Unpublished{};
+  CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
+  co_return co_await unpublished(file, records.lease);
 }
 
 Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId file, FileKind kind) {
@@ -165,7 +173,7 @@ Attributes FileAttributes::combine(FileId file, const InodeRecord& inode, Extent
 }
 
 Task<Result<Attributes>> FileAttributes::describe(FileId file, InodeRecord inode) {
-  const auto newer = co_await unpublished(file);
+  const auto newer = co_await unpublished_if_open(file);
   CO_ASSIGN(Extents known, co_await extents_if_sound(file, inode.kind));
   if (newer) known.add(*newer);
   co_return combine(file, inode, known);
@@ -186,7 +194,7 @@ Task<Result<Attributes>> FileAttributes::get(FileId file) {
   CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
   if (records.lease.damaged) co_return fail(map_is_incomplete());
   CO_TRY(co_await require_sound_slot(records.lease.writer));
-  CO_ASSIGN(const Unpublished newer, co_await unpublished(file));
+  CO_ASSIGN(const Unpublished newer, co_await unpublished(file, records.lease));
   CO_ASSIGN(Extents known, co_await extents(file, records.inode.kind, records.lease.has_root));
   known.add(newer);
   co_return combine(file, records.inode, known);
@@ -222,10 +230,11 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
       replaced_time = replaced_time.value_or(written_here->time_in_inode());
       written_here->note_time_in_inode(*time);
     }
-    next.changed = session_.runtime().wall_time();
+    next.note_change(session_.runtime().wall_time(), changes.modified || next.is_time_set());
     note_attempt(note, {.file = file, .receipt = inode.receipt_of(next)});
     return Decision::write;
   });
+  if (written_here && context_.records_times) written_here->note_set_time();
   if (!status && replaced_time) written_here->note_time_in_inode(*replaced_time);
   CO_TRY(status);
   note_win(note);
@@ -265,15 +274,14 @@ Task<Result<std::vector<std::string>>> FileAttributes::list_xattrs(FileId file) 
   co_return names;
 }
 
-Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
-                                       std::optional<std::string> value, XattrMode mode,
-                                       CommitNote* note, Caller caller) {
+Task<Status> FileAttributes::edit_xattr(FileId file, std::string name, XattrEdit edit,
+                                        XattrMode mode, CommitNote* note, Caller caller) {
   if (name.empty()) co_return fail(Code::invalid, "an attribute needs a name");
   CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
   CO_TRY(caller.check_xattr_change(records.inode.ownership, records.inode.kind, name));
   const Sector address = xattr_address(context_.geometry(), file.index, name);
   Claim<XattrRecord> claim(session_, address);
-  const bool has_condition = !value || mode != XattrMode::any;
+  const bool has_condition = mode != XattrMode::any;
   std::optional<Receipt> attempt;
   Status status = co_await claim.load_and_update([&](XattrRecord& next) -> Result<Decision> {
     if (next.generation > file.generation) return fail(file_is_gone());
@@ -282,7 +290,7 @@ Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
     if (has_won == true) return Decision::leave;
     if (!has_won && has_condition) return fail(outcome_is_unknown());
     if (next.generation < file.generation) next = {file.generation};
-    TRY(edit_xattrs(next.xattrs, name, value, mode));
+    TRY(edit_xattrs(next.xattrs, name, edit, mode));
     if (!fits_in_sector(next)) {
       return fail(Code::no_space,
                   "no room for this attribute; a name and value can take 450 bytes");
@@ -291,8 +299,14 @@ Task<Status> FileAttributes::set_xattr(FileId file, std::string name,
     note_attempt(note, {file, address.value, *attempt});
     return Decision::write;
   });
-  if (status) note_win(note);
-  co_return status;
+  CO_TRY(status);
+  note_win(note);
+  Claim<InodeRecord> inode(session_, context_.geometry().inode(file.index));
+  co_return co_await inode.load_and_update([&](InodeRecord& next) {
+    if (next.generation != file.generation) return Decision::leave;
+    next.note_change(session_.runtime().wall_time());
+    return Decision::write;
+  });
 }
 
 }  // namespace atsfs

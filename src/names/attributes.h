@@ -7,7 +7,8 @@
 //   that flushes nothing.
 // - A time that is set stands for every earlier write. A peer first waits for the writer's record.
 // - Whoever next holds the file of a writer that died counts that as a write, unless the latest
-//   time was set.
+//   time was set. So the first write after that moves the root's time on before it is sent, if the
+//   writer knows of it: if it was set on that host, or before the lease was loaded.
 #pragma once
 
 #include "base/caller.h"
@@ -18,6 +19,9 @@ namespace atsfs {
 
 // By its inode as it is now. For root that takes no read.
 Task<Status> check_access(HostSession& session, FileId file, uint32_t rights, Caller caller);
+
+// From an attribute's value, which is empty if it has none, to the next. Nothing removes it.
+using XattrEdit = std::function<std::optional<std::string>(const std::string&)>;
 
 class FileAttributes {
  public:
@@ -35,9 +39,8 @@ class FileAttributes {
 
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
-  // No value removes it.
-  Task<Status> set_xattr(FileId file, std::string name, std::optional<std::string> value,
-                         XattrMode mode, CommitNote* note, Caller caller);
+  Task<Status> edit_xattr(FileId file, std::string name, XattrEdit edit, XattrMode mode,
+                          CommitNote* note, Caller caller);
 
  private:
   struct Extents {
@@ -56,7 +59,8 @@ class FileAttributes {
 
   Task<Result<Extents>> extents(FileId file, FileKind kind, bool has_root);
   Task<Result<Extents>> extents_if_sound(FileId file, FileKind kind);
-  Task<Result<Unpublished>> unpublished(FileId file);
+  Task<Result<Unpublished>> unpublished(FileId file, LeaseRecord lease);
+  Task<Result<Unpublished>> unpublished_if_open(FileId file);
   Task<Status> require_sound_slot(Incarnation writer);
   static Attributes combine(FileId file, const InodeRecord& inode, Extents known);
   Task<Result<std::vector<Xattr>>> read_xattrs(FileId file, Sector first, uint32_t sectors);

@@ -25,7 +25,8 @@ NameChanges::NameChanges(ImageContext& context, Images& images, NameIndex& index
 
 template <typename Try>
 Task<Status> NameChanges::repeat(Try try_once) {
-  for (int count = 0; count < max_name_attempts; ++count) {
+  const Duration deadline = context_.deadline(session_.patience());
+  for (int count = 0; count < max_name_attempts;) {
     Attempt attempt;
     Result<Tried> tried = co_await try_once(attempt);
     // A commit stands even if these fail. They are finished in the background.
@@ -34,6 +35,11 @@ Task<Status> NameChanges::repeat(Try try_once) {
     }
     if (attempt.outgoing) (void)co_await attempt.outgoing->close();
     CO_TRY(tried);
+    if (attempt.directory_in_removal) {
+      CO_TRY(co_await rules_.wait_for_remover(*attempt.directory_in_removal, deadline));
+    } else {
+      ++count;
+    }
     if (*tried == Tried::again) continue;
     for (FileId directory : attempt.changed_directories) co_await note_change(directory);
     // From here on no host may report a full volume until the outgoing file's blocks are free (P7).
@@ -113,7 +119,11 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
   const auto leased = outgoing ? std::optional(outgoing->id()) : std::nullopt;
   CO_ASSIGN(const bool may_commit, may_take_name(move.name, move.mode, owner, leased));
   if (!may_commit) co_return Tried::again;
-  CO_TRY(co_await rules_.check_open_for_names(to));
+  CO_ASSIGN(const bool is_open, co_await rules_.is_open_for_names(to));
+  if (!is_open) {
+    attempt.directory_in_removal = move.directory;
+    co_return Tried::again;
+  }
   CO_TRY(co_await check_move(move, source, owner));
   CO_TRY(co_await commit(move));
   note_win(move.note);
@@ -138,7 +148,7 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
   Claim<InodeRecord> inode(session_, context_.geometry().inode(seen.id.index));
   Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
     next.linked = false;
-    next.changed = session_.runtime().wall_time();
+    next.note_change(session_.runtime().wall_time());
     note_attempt(note, {.file = seen.id, .receipt = inode.receipt_of(next)});
     return Decision::write;
   });
@@ -161,7 +171,7 @@ Task<Result<NameEntry>> NameChanges::lock(Attempt& attempt, Name name, FileIndex
   co_return entry;
 }
 
-// False if the file has gone meanwhile.
+// False if the file has gone meanwhile, or has lost that name.
 Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& named, FileKind kind) {
   ATSFS_ASSERT(!attempt.outgoing && !has_locked_a_name(attempt));
   if (named.inode.kind != kind) {
@@ -171,6 +181,12 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
   attempt.outgoing = std::make_unique<Handle>(images_.get(named.id));
   Status status =
       co_await attempt.outgoing->image().hold_for_removal(attempt.outgoing->user(), kind);
+  // Whoever has taken the name first keeps the lease for as long as it has the file open.
+  if (failed_with(status, Code::busy)) {
+    const Name name = index_.name_of(named.inode.parent, named.inode.name);
+    CO_ASSIGN(const auto owner, co_await index_.resolve(name));
+    if (!owner || owner->id != named.id) co_return false;
+  }
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
@@ -207,7 +223,7 @@ Task<Status> NameChanges::commit(const Move& move) {
     next.linked = true;
     next.parent = move.directory;
     next.name = move.name;
-    next.changed = now;
+    next.note_change(now);
     note_attempt(move.note, {.file = move.file, .receipt = inode.receipt_of(next)});
     return Decision::write;
   });

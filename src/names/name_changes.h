@@ -4,7 +4,7 @@
 // Invariants:
 // - An attempt takes, in this order: the lock on moving directories, the lease of the file that is
 //   to lose its name, and the name locks in the order of their names.
-// - It gives all of that back, however it ends.
+// - It gives all of that back, however it ends, and before it waits for the remover of a directory.
 // - The caller's right to take a name from a file is judged last, while that name is locked.
 #pragma once
 
@@ -46,6 +46,7 @@ class NameChanges {
     std::vector<Name> locked;
     std::unique_ptr<Handle> outgoing;  // holds the lease of the file that is to lose its name
     std::vector<FileId> changed_directories;
+    std::optional<FileId> directory_in_removal;  // which the next attempt must wait for
   };
   enum class Tried { done, again };  // again, if a name changed before it was locked
   using Outcome = Task<Result<Tried>>;

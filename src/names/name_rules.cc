@@ -1,6 +1,5 @@
 #include "names/name_rules.h"
 
-#include "base/hooks.h"
 #include "lease/file_records.h"
 
 namespace atsfs {
@@ -59,11 +58,6 @@ Result<bool> may_take_name(std::string_view text, RenameMode mode,
     return fail(Code::no_space, "another name here has the same hash; choose a different one");
   }
   return true;
-}
-
-bool occupies_directory(bool is_named, bool holder_has_ended) {
-  const bool may_yet_be_named = !holder_has_ended && guard("rmdir_sees_locked_names");
-  return is_named || may_yet_be_named;
 }
 
 bool may_be_in_removal(FileId directory, const LeaseRecord& lease, bool writer_has_ended) {

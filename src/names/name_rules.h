@@ -54,8 +54,6 @@ std::vector<Name> in_lock_order(std::optional<Name> from, Name to);
 Result<bool> may_take_name(std::string_view text, RenameMode mode,
                            const std::optional<Named>& owner, std::optional<FileId> outgoing);
 
-// Whether an entry keeps its directory from being removed.
-bool occupies_directory(bool is_named, bool holder_has_ended);
 // Whether a host may be removing the directory, so that no name may be added to it yet.
 bool may_be_in_removal(FileId directory, const LeaseRecord& lease, bool writer_has_ended);
 // Only a rename, which rewrites the inode, gives a file another name.

@@ -132,14 +132,6 @@ TEST(NameRules, AMoveReplacesOnlyTheFileWhoseLeaseItHolds) {
   }
 }
 
-TEST(TreeRules, ADirectoryIsEmptyOnlyIfNoNameIsInItOrOnItsWay) {
-  constexpr bool named = true, ended = true;
-  EXPECT_TRUE(occupies_directory(named, ended));
-  EXPECT_TRUE(occupies_directory(named, !ended));
-  EXPECT_TRUE(occupies_directory(!named, !ended));
-  EXPECT_FALSE(occupies_directory(!named, ended));
-}
-
 TEST(TreeRules, ANewNameWaitsOnlyForALiveForegroundWriterOfItsDirectory) {
   const struct {
     const char* story;

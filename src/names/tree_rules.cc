@@ -8,45 +8,47 @@ Task<Status> TreeRules::check_empty(FileId directory) {
   CO_ASSIGN(auto entries, co_await index_.entries(directory));
   for (const NameEntry& entry : entries) {
     const Name name{directory, entry.hash};
-    CO_TRY(co_await context_.registry.refresh(entry.holder));
-    const bool in_progress = !context_.registry.has_ended(entry.holder);
     CO_ASSIGN(auto named, co_await index_.resolve(name));
-    if (in_progress && !named) {
-      CO_ASSIGN(const bool has_ended, co_await context_.registry.need_and_await(entry.holder));
-      if (has_ended) co_return co_await check_empty(directory);
+    // It may be coming or going. Whoever locks it after this sees our lease.
+    if (!named && entry.holder && guard("rmdir_sees_locked_names")) {
+      CO_TRY(co_await locks_.settle(name, NameLocks::For::request));
+      CO_ASSIGN(named, co_await index_.resolve(name));
     }
-    if (occupies_directory(named.has_value(), !in_progress)) {
-      co_return fail(Code::not_empty, "the directory is not empty");
-    }
-    if (entry.holder && !in_progress) CO_TRY(co_await locks_.settle(name, NameLocks::For::request));
+    if (named) co_return fail(Code::not_empty, "the directory is not empty");
   }
   co_return ok();
 }
 
-Task<Status> TreeRules::check_open_for_names(Name locked) {
+Task<Result<bool>> TreeRules::is_open_for_names(Name locked) {
   ATSFS_ASSERT(locks_.is_locked_here(locked));
   const FileId directory = locked.directory;
-  const bool may_be_removed = directory != root_directory && guard("create_waits_for_rmdir");
-  if (may_be_removed) CO_TRY(co_await wait_for_remover(directory));
+  if (directory != root_directory && guard("create_waits_for_rmdir")) {
+    CO_ASSIGN(const Incarnation remover, co_await remover_of(directory));
+    if (remover) co_return false;
+  }
   CO_ASSIGN(InodeRecord inode, co_await read_linked_inode(directory));
   if (inode.kind != FileKind::directory) co_return fail(not_a_directory());
   const bool may_be_replaced =
       directory != root_directory && guard("create_resolves_its_directory");
   if (may_be_replaced) CO_TRY(co_await check_not_replaced(directory, std::move(inode)));
-  co_return ok();
+  co_return true;
 }
 
-Task<Status> TreeRules::wait_for_remover(FileId directory) {
-  const Duration deadline = context_.deadline(session_.patience());
+Task<Result<Incarnation>> TreeRules::remover_of(FileId directory) {
   Claim<LeaseRecord> lease(session_, context_.geometry().lease(directory.index));
+  CO_TRY(co_await lease.load());
+  CO_TRY(co_await context_.registry.refresh(lease->writer));
+  const bool has_ended = context_.registry.has_ended(lease->writer);
+  co_return may_be_in_removal(directory, lease.record(), has_ended) ? lease->writer : Incarnation{};
+}
+
+Task<Status> TreeRules::wait_for_remover(FileId directory, Duration deadline) {
   Backoff backoff(session_, 500us, 50ms);
   for (;;) {
-    CO_TRY(co_await lease.load());
-    CO_TRY(co_await context_.registry.refresh(lease->writer));
-    const bool has_ended = context_.registry.has_ended(lease->writer);
-    if (!may_be_in_removal(directory, lease.record(), has_ended)) co_return ok();
     if (context_.has_passed(deadline)) co_return fail(name_is_contended());
-    if (guard("remover_is_needed")) context_.registry.need(lease->writer);
+    CO_ASSIGN(const Incarnation remover, co_await remover_of(directory));
+    if (!remover) co_return ok();
+    if (guard("remover_is_needed")) context_.registry.need(remover);
     CO_TRY(co_await backoff.pause());
     // Its remover may keep the lease for as long as it likes, once the name is gone.
     CO_TRY(co_await read_linked_inode(directory));

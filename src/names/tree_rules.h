@@ -1,7 +1,8 @@
 // What keeps the names one tree, with no name left in a directory that has gone.
 //
 // A host that removes a directory takes its lease, and then looks for entries. A host that adds a
-// name locks it, and then looks at the directory's lease. So at least one sees the other.
+// name locks it, and then looks at the directory's lease. So at least one sees the other. The
+// remover then waits for the lock, and the other gives it up before it waits for the lease.
 #pragma once
 
 #include "names/name_locks.h"
@@ -15,14 +16,16 @@ class TreeRules {
 
   // The caller holds the directory's lease.
   Task<Status> check_empty(FileId directory);
-  // Of the directory in which the caller has locked this name.
-  Task<Status> check_open_for_names(Name locked);
+  // Of the directory in which the caller has locked this name. False while it may be in removal.
+  Task<Result<bool>> is_open_for_names(Name locked);
+  // The caller holds no lock.
+  Task<Status> wait_for_remover(FileId directory, Duration deadline);
   // The caller has locked moving_directories().
   Task<Status> check_not_inside(FileId directory, FileId ancestor);
   Name moving_directories() const { return index_.name_of(root_directory, ""); }
 
  private:
-  Task<Status> wait_for_remover(FileId directory);
+  Task<Result<Incarnation>> remover_of(FileId directory);
   Task<Result<InodeRecord>> read_linked_inode(FileId directory);
   Task<Status> check_not_replaced(FileId directory, InodeRecord inode);
 

@@ -348,13 +348,22 @@ Task<Result<std::vector<std::string>>> Volume::list_xattrs(FileId file) {
 
 Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
                                CommitNote* note, Caller caller) {
-  return parts_->attributes.set_xattr(file, std::move(name), std::move(value), mode, note,
-                                      std::move(caller));
+  auto edit = [value = std::move(value)](const std::string&) { return value; };
+  return parts_->attributes.edit_xattr(file, std::move(name), std::move(edit), mode, note,
+                                       std::move(caller));
+}
+
+Task<Status> Volume::edit_xattr(
+    FileId file, std::string name,
+    std::function<std::optional<std::string>(const std::string&)> edit) {
+  return parts_->attributes.edit_xattr(file, std::move(name), std::move(edit), XattrMode::any,
+                                       nullptr, {});
 }
 
 Task<Status> Volume::remove_xattr(FileId file, std::string name, CommitNote* note, Caller caller) {
-  return parts_->attributes.set_xattr(file, std::move(name), std::nullopt, XattrMode::any, note,
-                                      std::move(caller));
+  auto edit = [](const std::string&) { return std::nullopt; };
+  return parts_->attributes.edit_xattr(file, std::move(name), edit, XattrMode::replace, note,
+                                       std::move(caller));
 }
 
 Task<Result<bool>> Volume::was_committed(const CommitNote& note) {

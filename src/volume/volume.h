@@ -155,6 +155,10 @@ class Volume {
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
   Task<Status> set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
                          CommitNote* note = nullptr, Caller caller = {});
+  // Sets it to what `edit` makes of its value, in one step. An absent one is empty, and nothing
+  // removes it. `edit` may be asked again, even about its own outcome.
+  Task<Status> edit_xattr(FileId file, std::string name,
+                          std::function<std::optional<std::string>(const std::string&)> edit);
   Task<Status> remove_xattr(FileId file, std::string name, CommitNote* note = nullptr,
                             Caller caller = {});
 
