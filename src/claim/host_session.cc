@@ -98,13 +98,14 @@ std::unexpected<Error> HostSession::fence(std::string reason) {
 void HostSession::note_heartbeat(Instant sent) {
   ATSFS_ASSERT(self_);
   device_.set_grace(superblock().grace());
-  claims_held_until_ = std::max(claims_held_until_, sent + fencing_.heartbeat_vouches_for(*this));
+  if (!fencing_.every_command_vouches() || !guard("no_clock_vouches_for_memory"))
+    claims_held_until_ = std::max(claims_held_until_, sent + confirmation_span());
   confirm_until(sent + confirmation_span());
 }
 
 void HostSession::confirm_until(Instant time) {
   confirmed_until_ = time;
-  if (!fenced_) may_answer_until_ = std::min(confirmed_until_, claims_held_until_);
+  if (!fenced_) may_answer_until_ = confirmed_until_;
   fencing_.hold_resends_after(device_, time);
   confirmation_.notify_all();
 }
@@ -118,12 +119,16 @@ Task<Status> HostSession::confirmed() {
   co_return alive();
 }
 
-Task<Status> HostSession::vouch_for(Instant asked) {
+Task<Status> HostSession::vouch_for(Moment asked) {
   const bool must_ask_the_array = !is_vouched_for(asked) && guard("memory_is_vouched_for");
   if (!must_ask_the_array) co_return ok();
+  auto only_one = co_await vouching_.acquire();
+  if (is_vouched_for(asked)) co_return ok();
   reached("array_vouched_for_memory");
   SectorBytes any;
-  co_return co_await read(superblock_address, any, Lane::metadata);
+  const Status status = co_await read(superblock_address, any, Lane::metadata);
+  if (!failed_with(status, Code::io)) co_return status;
+  co_return co_await read(superblock_copy_address, any, Lane::metadata);
 }
 
 Task<Status> HostSession::wait(Signal& signal, std::optional<Duration> limit) {
@@ -142,12 +147,12 @@ Task<Result<T>> HostSession::send(Task<Result<T>> command, Lane lane, bool meets
   if (quiescent_) co_return fail(being_unmounted());
   if (lane == Lane::recovery && recall_ != Recall::none) co_return fail(recalled());
   auto entry = in_flight_.enter();
-  const Instant sent = runtime_.now();
+  const uint64_t number = ++commands_sent_;
   Task<Result<T>> tracked =
       lane == Lane::recovery ? recovery_steps_.track(std::move(command)) : std::move(command);
   Result<T> outcome = watch(co_await tracked);
   if (outcome && meets_array && fencing_.every_command_vouches())
-    claims_held_until_ = std::max(claims_held_until_, sent);
+    latest_success_ = std::max(latest_success_, number);
   co_return outcome;
 }
 

@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "base/gate.h"
+#include "base/semaphore.h"
 #include "base/task_group.h"
 #include "claim/unanswered.h"
 #include "device/device.h"
@@ -54,8 +55,8 @@ class HostSession {
   Duration beat_interval() const { return superblock().deadlines().beat_interval(); }
   // How long after it was sent a heartbeat lets this host go on.
   Duration confirmation_span() const { return superblock().grace() / 2; }
-  // How long after it was sent a heartbeat lets this host answer from memory without asking the
-  // array. No takeover ends until twice as long has passed on the recoverer's clock.
+  // How long after it was sent a heartbeat lets a host of an older version answer from memory. No
+  // takeover ends until twice as long has passed on the recoverer's clock.
   Duration memory_span() const { return beat_interval() * 3 / 2; }
   // How long to wait for something that may take a takeover: see Registry::need().
   Duration patience() const { return superblock().grace() + superblock().max_io_delay + 60s; }
@@ -68,12 +69,20 @@ class HostSession {
   bool is_confirmed() const { return !fenced_ && runtime_.now() <= confirmed_until_; }
   Task<Status> confirmed();
 
+  // When a request was made. A clock can stand still, so it is also dated by our commands.
+  struct Moment {
+    Instant time;
+    uint64_t commands_sent;
+  };
+  Moment moment() const { return {runtime_.now(), commands_sent_}; }
   // The device cannot refuse an answer from memory. So before any answer is given, this shows that
-  // no peer had our claims when the request was made. It costs a command only if the heartbeat is
-  // late and the request has sent none of its own.
-  Task<Status> vouch_for(Instant asked);
-  bool is_vouched_for(Instant asked) const { return asked <= claims_held_until_; }
-  // For workers: the host is confirmed at that time, and a request made then is vouched for.
+  // no peer had our claims when the request was made. It costs a read, which serves all who wait,
+  // unless a command that was sent since then has succeeded.
+  Task<Status> vouch_for(Moment asked);
+  bool is_vouched_for(Moment asked) const {
+    return asked.commands_sent < latest_success_ || asked.time <= claims_held_until_;
+  }
+  // For workers: the host is confirmed at that time.
   bool may_answer_at(Instant time) const { return time <= may_answer_until_.load(); }
 
   // These end early, with the failure, when the session is fenced.
@@ -154,7 +163,9 @@ class HostSession {
   Incarnation self_;
   std::optional<Error> fenced_;
   Instant confirmed_until_ = Instant::max();
-  Instant claims_held_until_ = Instant::min();
+  Instant claims_held_until_ = Instant::min();  // only where no command can show it
+  uint64_t commands_sent_ = 0, latest_success_ = 0;
+  Semaphore vouching_{runtime_};
   std::atomic<Instant> may_answer_until_ = Instant::min();
   Unanswered recovery_steps_;
   uint64_t recovery_writes_ = 0;

@@ -67,7 +67,7 @@ Task<Served> GuestDisk::try_shortcut(ThreadId worker, GuestRequest& request) {
   const std::shared_ptr<Shortcut> shortcut = shortcut_of(worker);
   if (!shortcut || !shortcut->is_open() || request.operation == Operation::discard)
     co_return Served{Served::Kind::declined};
-  if (request.operation == Operation::sync) co_return shortcut->sync(worker);
+  if (request.operation == Operation::sync) co_return co_await shortcut->sync(worker);
   if (request.operation == Operation::write)
     co_return co_await shortcut->write(worker, request.offset, request.data);
   if (!request.workers_memory)

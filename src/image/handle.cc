@@ -58,7 +58,7 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
   if (handle.user().is_suspended) co_return fail(suspended(handle.user()));
   Image& image = handle.image();
   HostSession& session = image.context().session;
-  const Instant asked = session.runtime().now();
+  const HostSession::Moment asked = session.moment();
   const bool is_current =
       handle.token().is_open_for_writing && guard("writable_handle_does_not_lag");
   const Lag lag = is_current ? Lag::none : Lag::bounded;
@@ -94,7 +94,7 @@ Task<Status> change(Handle& handle, Apply apply) {
   User& user = handle.user();
   if (user.is_suspended) co_return fail(suspended(user));
   HostSession& session = image.context().session;
-  const Instant asked = session.runtime().now();
+  const HostSession::Moment asked = session.moment();
   std::optional<Pass> pass = image.try_change(user);
   if (!pass) {
     CO_ASSIGN(Pass granted, co_await image.begin_change(user));
@@ -354,7 +354,7 @@ Task<Status> Handle::sync() {
   CO_TRY(check_awake());
   if (!guard("sync_flushes")) co_return ok();
   HostSession& session = image_->context().session;
-  const Instant asked = session.runtime().now();
+  const HostSession::Moment asked = session.moment();
   std::shared_ptr<Content> content = image_->content();
   CO_TRY(co_await content->sync());
   if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));

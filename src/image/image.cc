@@ -112,8 +112,7 @@ Task<Result<std::optional<View>>> Image::view(Lag lag) {
 
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
-  if (lease_holder_.lease().is_held())
-    CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
+  if (lease_holder_.lease().is_held()) CO_TRY(co_await session_.vouch_for(session_.moment()));
   for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
     const Status readable = co_await lease_holder_.await_reading();
     if (lease_holder_.is_directory()) co_return fail(Code::is_directory, "a directory");
@@ -169,7 +168,7 @@ Task<Status> Image::set_access(User& user, Access access) {
     recall_shortcut(user);
     user.has_changed = false;
   } else if (access != Access::none) {
-    CO_TRY(co_await session_.vouch_for(session_.runtime().now()));
+    CO_TRY(co_await session_.vouch_for(session_.moment()));
     CO_TRY(co_await hold(user, purpose_of(user, access), lease_wait));
     // Now, for an unmount may have given the lease up again by the time that we return.
     const bool is_a_witness = !user.is_suspended && guard("lease_is_witnessed_while_held");

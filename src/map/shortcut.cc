@@ -40,8 +40,7 @@ Shortcut::Entry Shortcut::enter(ThreadId worker) {
     if (state & recalled) return nullptr;
   } while (!state_.compare_exchange_weak(state, state + 1, std::memory_order_acquire));
   Entry entry(this);
-  const bool may_answer = context_.session.may_answer_at(channel(worker).runtime().now()) ||
-                          !guard("worker_needs_a_recent_heartbeat");
+  const bool may_answer = context_.session.may_answer_at(channel(worker).runtime().now());
   return may_answer ? std::move(entry) : nullptr;
 }
 
@@ -62,21 +61,38 @@ Task<Served> Shortcut::read(ThreadId worker, uint64_t offset, Buffers into) {
   const Entry entry = is_plain(offset, length) ? enter(worker) : nullptr;
   if (!entry) co_return Served{declined};
   Served served{done};
-  auto piece = [&](uint64_t at, Buffers part) { return read_piece(worker, at, part, served); };
+  bool has_asked = false;
+  auto piece = [&](uint64_t at, Buffers part) {
+    return read_piece(worker, at, part, served, has_asked);
+  };
   if (is_within_block(offset, length)) {
     co_await piece(offset, into);
   } else {
     (void)co_await in_parallel(channel(worker).runtime(), offset, into, length, piece);
   }
+  if (served.is_done() && !has_asked) co_return co_await vouch(worker);
   co_return served;
 }
 
-Task<> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served) {
+// As HostSession::vouch_for.
+Task<Served> Shortcut::vouch(ThreadId worker) {
+  if (!guard("workers_memory_is_vouched_for")) co_return Served{done};
+  SectorBytes any;
+  const iovec into = as_iovec(any);
+  if (!channel(worker).takes_reads(any.size())) co_return Served{declined};
+  const auto turn = co_await line(worker).take(any.size());
+  const bool is_read = co_await channel(worker).read(superblock_address, {&into, 1});
+  co_return Served{is_read ? done : declined};
+}
+
+Task<> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served,
+                            bool& has_asked) {
   const uint64_t length = total_bytes(into);
   const Location source =
       content_.map()->locate(worker, Intent::read, block_at(offset), offset + length);
   if (source.is_hole() || source.is_discarded()) co_return fill_with_zeros(into);
   if (can_reach(source) && channel(worker).takes_reads(length)) {
+    has_asked = true;
     const auto turn = co_await line(worker).take(length);
     if (co_await channel(worker).read(sector_of(source.block, offset), into)) co_return;
   }
@@ -149,9 +165,10 @@ Task<> Shortcut::write_piece(ThreadId worker, Location target, uint64_t offset, 
 }
 
 // The array has no cache to lose, and whatever has been acknowledged is on it.
-Served Shortcut::sync(ThreadId worker) {
+Task<Served> Shortcut::sync(ThreadId worker) {
   const Entry entry = enter(worker);
-  return {entry && channel(worker).takes_writes(0) ? done : declined};
+  if (!entry || !channel(worker).takes_writes(0)) co_return Served{declined};
+  co_return co_await vouch(worker);
 }
 
 bool Shortcut::knows_the_volume() const { return volume_end_ == context_.geometry().end(); }

@@ -10,6 +10,7 @@
 // - It writes only whole pages: see BlockIo.
 // - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.
+// - It does no request without a command, which shows that this host has not been taken over.
 // - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
 #pragma once
 
@@ -54,7 +55,7 @@ class Shortcut {
   // From the thread of `worker`.
   Task<Served> read(ThreadId worker, uint64_t offset, Buffers into);
   Task<Served> write(ThreadId worker, uint64_t offset, Buffers from);
-  Served sync(ThreadId worker);
+  Task<Served> sync(ThreadId worker);
 
   // From any thread.
   bool is_open() const { return !(state_.load(std::memory_order_relaxed) & recalled); }
@@ -79,10 +80,12 @@ class Shortcut {
   FairShare& line(ThreadId worker);
   // It is a block, and not in a part that the volume has gained since this was made.
   bool can_reach(const Location& location) const;
+  Task<Served> vouch(ThreadId worker);
   // For the first block of a write from `begin` to `end`.
   Task<Location> place(ThreadId worker, uint64_t begin, uint64_t end);
   // Each within one block. The first piece that is not done says so in `served`.
-  Task<> read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served);
+  Task<> read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served,
+                    bool& has_asked);
   Task<> write_piece(ThreadId worker, Location target, uint64_t offset, Buffers from,
                      Served& served);
 

@@ -146,20 +146,32 @@ SCENARIO(an_evicted_host_that_is_cut_off_shows_no_old_size) {
   stage.finish();
 }
 
-SCENARIO(answers_from_memory_cost_no_command_unless_the_heartbeat_is_late) {
+// Its clock all but stands still, as in a virtual machine that has been paused.
+SCENARIO(an_evicted_host_whose_clock_stands_still_answers_nothing_from_memory) {
+  SparseImage story(seed);
+  Stage& stage = story.stage;
+  stage.faults.set_clock_rate(stage.life(0), 0.001);
+  story.evict_cut_off_and_overwrite();
+  story.ask_from_memory();
+  stage.cluster.run_for(1s);
+  stage.faults.set_clock_rate(stage.life(0), 1);
+  stage.finish();
+}
+
+SCENARIO(answers_from_memory_cost_a_round_trip_and_wait_for_no_heartbeat) {
   SparseImage story(seed);
   Stage& stage = story.stage;
   Life& life = stage.life(0);
-  auto is_instant = [&](Task<Status> request) {
+  auto ask = [&](Task<Status> request) {
     const Duration began = stage.cluster.world().elapsed();
     stage.must(std::move(request));
     const Duration took = stage.cluster.world().elapsed() - began;
     require(took < 10ms, "P9", "a request waited for the heartbeat");
-    return took == 0s;
+    require(took > 0s, "P3", "a heartbeat vouched for an answer from memory");
   };
   for (int round = 0; round < 50; ++round) {
-    require(is_instant(story.image.read(0, KiB)) && is_instant(story.image.sync()), "progress",
-            "an answer from memory asked the array");
+    ask(story.image.read(0, KiB));
+    ask(story.image.sync());
     stage.cluster.run_for(70ms);
   }
   const Sector slot = stage.cluster.geometry().slot(life.volume().incarnation().slot);
@@ -168,7 +180,7 @@ SCENARIO(answers_from_memory_cost_no_command_unless_the_heartbeat_is_late) {
              {.operations = {san::Operation::compare_and_write}, .sectors = {{slot.value, 1}}},
              4s});
   stage.cluster.run_for(3s);
-  require(!is_instant(story.image.read(0, KiB)), "P3", "a late heartbeat still vouched");
+  ask(story.image.read(0, KiB));
   stage.finish();
 }
 

@@ -264,6 +264,19 @@ SCENARIO(a_worker_of_a_lost_host_answers_nothing_from_memory) {
   story.finish();
 }
 
+SCENARIO(a_worker_of_an_evicted_host_whose_clock_stands_still_answers_nothing_from_memory) {
+  Story story(with_workers(seed));
+  story.move_to(worker, story.image);
+  story.faults.set_clock_rate(story.host, 0.001);
+  story.must(story.client(1).evict(story.host));
+  story.wait_for_recovery(story.host);
+  story.begin(story.image.read(hole, KiB));
+  story.begin(story.image.sync());
+  story.cluster.run_for(1s);
+  story.faults.set_clock_rate(story.host, 1);
+  story.finish();
+}
+
 SCENARIO(a_workers_write_waits_for_the_mapping) {
   Story story(with_workers(seed));
   story.move_to(worker, story.image);

@@ -56,9 +56,12 @@ Task<Status> FrontEnd::write(ThreadId thread, uint64_t offset, Buffers from) {
 }
 
 Task<Status> FrontEnd::sync(ThreadId thread) {
-  if (shortcut_ && thread != the_core && shortcut_->sync(thread).is_done()) {
-    note_served(life_, thread, "shortcut_sync");
-    co_return ok();
+  if (const std::shared_ptr<Shortcut> shortcut = thread == the_core ? nullptr : shortcut_) {
+    const Served served = co_await shortcut->sync(thread);
+    if (served.is_done()) {
+      note_served(life_, thread, "shortcut_sync");
+      co_return ok();
+    }
   }
   co_return co_await ask_core(thread, handle_.sync());
 }
