@@ -129,10 +129,9 @@ Task<Status> Content::write(uint64_t offset, Buffers from) {
   const uint64_t length = total_bytes(from);
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
-  // A guest's long overwrite may be made in part, so each of its blocks can go as soon as it has
-  // one.
-  const bool goes_by_block = length > block_bytes && offset + length <= root().size;
-  if (!goes_by_block) co_return co_await write_at_once(offset, from);
+  CO_TRY(co_await scrub_before_growing(offset + length));
+  // Only a socket's guest sends a longer one, and a disk may make part of a write that fails.
+  if (length <= block_bytes) co_return co_await write_at_once(offset, from);
   auto piece = [this](uint64_t at, Buffers part) { return write_at_once(at, part); };
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
 }
@@ -187,6 +186,7 @@ Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& s
 
   note_write(session_.runtime().wall_time());
   if (end <= root().size) co_return co_await write_pieces(offset, from, starved);
+  CO_TRY(co_await map_->prepare_step());  // so that a full journal is met before the data goes
   if (!guard("size_follows_the_data")) CO_TRY(co_await grow_to(end));
   const uint64_t turn = *growing_.insert(++growing_writes_).first;
   const Status written = co_await write_pieces(offset, from, starved);
@@ -194,7 +194,7 @@ Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& s
   while (!starved && *growing_.begin() != turn) co_await grown_.wait();
   Status grown;
   if (!starved) grown = co_await grow_to(end);
-  if (!grown) require_scrub();
+  if (!grown) scrub_due_ = true;
   growing_.erase(turn);
   grown_.notify_all();
   CO_TRY(written);
@@ -324,11 +324,6 @@ Task<Status> Content::grow_to(uint64_t end) {
   CO_TRY(check_extension(end));
   if (end > root().size) map_->commit({.change = Change::resize, .value = end});
   co_return ok();
-}
-
-void Content::require_scrub() {
-  scrub_due_ = true;
-  touched_ = false;
 }
 
 Status Content::check_extension(uint64_t end) const {

@@ -10,7 +10,7 @@
 // - Beyond the end of the file there are only zeros, unless `scrub_due_`, which forbids growing, or
 //   a write that has them locked is landing there. The size follows its data, and the data of every
 //   such write before it, so no reader on any host takes those zeros for the file's.
-// - A write that grows the file, or has at most a MiB, sends nothing until it has all its blocks.
+// - A write of up to a MiB sends nothing until it has all its blocks.
 // - After finish(), nothing that was sent for this file is unflushed, on any path through here.
 #pragma once
 
@@ -100,7 +100,7 @@ class Content {
   // Makes the file at least so long. The caller has its last byte locked.
   Task<Status> grow_to(uint64_t end);
   Status check_extension(uint64_t end) const;
-  void require_scrub();
+  Task<Status> scrub_before_growing(uint64_t end);
   // Gives `logical` a block. It stays a hole if the pool is dry.
   Task<Result<Location>> make_live(LogicalBlock logical, Need need);
   // The rest go within a step that the caller has prepared. The first two take a zeroed block from
@@ -131,7 +131,7 @@ class Content {
   WallTime time_in_inode_;
   uint64_t times_set_ = 0, times_undone_ = 0;
   uint64_t waiting_for_blocks_ = 0;
-  bool touched_ = false, is_marked_as_changed_, scrub_due_;
+  bool touched_ = false, may_be_viewed_longer_ = false, is_marked_as_changed_, scrub_due_;
 };
 
 inline LogicalBlock block_at(uint64_t offset) { return {uint32_t(offset / block_bytes)}; }

@@ -41,12 +41,14 @@ Task<Status> Content::reserve_if_it_fits(LogicalBlock logical, Starved& starved)
 }
 
 Task<Status> Content::extend(uint64_t end) {
+  CO_TRY(co_await scrub_before_growing(end));
   auto ticket = co_await ranges_.shared(end - 1, end);
   co_return co_await grow_to(end);
 }
 
 Task<Status> Content::truncate(uint64_t size) {
   CO_TRY(check_range(size, 0));
+  CO_TRY(co_await scrub_before_growing(size));
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
   CO_TRY(check_extension(size));
   CO_TRY(co_await map_->prepare_step());
@@ -55,9 +57,17 @@ Task<Status> Content::truncate(uint64_t size) {
   if (size != root().size) map_->commit({.change = Change::resize, .value = size});
   if (grows || root().mapped_end <= block_at(size)) co_return co_await map_->written();
 
+  may_be_viewed_longer_ = guard("truncate_outdates_views");
   Status status = co_await clear_beyond_end();
-  if (!status) require_scrub();
+  if (!status) {
+    scrub_due_ = true;
+    touched_ = false;
+  }
   co_return status;
+}
+
+Task<Status> Content::scrub_before_growing(uint64_t end) {
+  co_return end > root().size ? co_await scrub() : ok();
 }
 
 Task<Status> Content::scrub() {
@@ -74,7 +84,8 @@ Task<Status> Content::clear_beyond_end() {
   // The size goes first, which makes a truncate atomic: after a crash the next writer scrubs.
   CO_TRY(co_await context_.journal.flush(Lane::metadata));
   // A peer's view with the old size would show the zeros as the file's.
-  if (guard("truncate_outdates_views")) CO_TRY(co_await outdate_views(session_, root().file));
+  if (may_be_viewed_longer_) CO_TRY(co_await outdate_views(session_, root().file));
+  may_be_viewed_longer_ = false;
   const LogicalBlock end = block_after(root().size);
   CO_TRY(co_await zero_part_of_block(root().size, offset_of(end)));
   CO_TRY(co_await discard(end, logical_end, Locking::by_caller));

@@ -17,6 +17,7 @@ SCENARIO(a_new_leaf_or_map_block_costs_no_round_trip) {
   Stage stage(options);
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
+  stage.must(image.truncate(max_file_bytes));  // growth has a round trip of its own
   for (uint64_t block : {in_a_leaf, in_next_leaf, in_next_group, in_last_stretch}) {
     stage.cluster.run_for(stage.window());
     const Duration began = stage.cluster.world().elapsed();
