@@ -35,7 +35,8 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
       touching_(session_.runtime()),
       grown_(session_.runtime()),
       is_marked_as_changed_(was_changed_in(root.page, tenure)),
-      scrub_due_(may_have_data_beyond_its_end(root.page)) {}
+      scrub_due_(may_have_data_beyond_its_end(root.page)),
+      keeps_reservation_(is_marked_as_changed_) {}
 
 Task<Status> Content::touch() {
   auto permit = co_await touching_.acquire();
@@ -356,9 +357,11 @@ Task<Status> Content::publish() {
 }
 
 Task<Status> Content::finish() {
+  // Else the next tenure would scrub, and free it.
+  if (keeps_reservation_ && root().mapped_end > root().size_in_blocks()) (void)co_await scrub();
   if (root().unclean && !scrub_due_) map_->amend_root().unclean = false;
   touched_ = is_marked_as_changed_ = false;
-  return publish();
+  co_return co_await publish();
 }
 
 }  // namespace atsfs

@@ -111,7 +111,7 @@ class Content {
 
   Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
   Task<Status> extend(uint64_t end);
-  Task<Status> zero_in_place(uint64_t begin, uint64_t end);
+  Task<Status> zero_in_place(uint64_t begin, uint64_t end, Locking locking = Locking::by_page);
   Task<Status> zero_part_of_block(uint64_t begin, uint64_t end);
   Task<Status> discard(LogicalBlock first, LogicalBlock end, Locking locking);
   Task<Status> clear_beyond_end();
@@ -132,6 +132,9 @@ class Content {
   uint64_t times_set_ = 0, times_undone_ = 0;
   uint64_t waiting_for_blocks_ = 0;
   bool touched_ = false, may_be_viewed_longer_ = false, is_marked_as_changed_, scrub_due_;
+  // In an adopted tenure a truncate that was cut short is made again, so what lies beyond the end
+  // has been reserved. After a takeover that cannot be told.
+  bool keeps_reservation_;
 };
 
 inline LogicalBlock block_at(uint64_t offset) { return {uint32_t(offset / block_bytes)}; }

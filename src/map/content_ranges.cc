@@ -57,6 +57,7 @@ Task<Status> Content::truncate(uint64_t size) {
   if (size != root().size) map_->commit({.change = Change::resize, .value = size});
   if (grows || root().mapped_end <= block_at(size)) co_return co_await map_->written();
 
+  keeps_reservation_ = false;
   may_be_viewed_longer_ = guard("truncate_outdates_views");
   Status status = co_await clear_beyond_end();
   if (!status) {
@@ -88,8 +89,12 @@ Task<Status> Content::clear_beyond_end() {
   may_be_viewed_longer_ = false;
   const LogicalBlock end = block_after(root().size);
   CO_TRY(co_await zero_part_of_block(root().size, offset_of(end)));
-  CO_TRY(co_await discard(end, logical_end, Locking::by_caller));
-  map_->amend_root().mapped_end = std::min(root().mapped_end, end);
+  if (keeps_reservation_) {
+    CO_TRY(co_await zero_in_place(offset_of(end), max_file_bytes, Locking::by_caller));
+  } else {
+    CO_TRY(co_await discard(end, logical_end, Locking::by_caller));
+    map_->amend_root().mapped_end = std::min(root().mapped_end, end);
+  }
   // The zeros must be durable before a later record can make the file longer again.
   co_return co_await context_.journal.flush(Lane::metadata);
 }
@@ -119,7 +124,7 @@ Task<Status> Content::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool
   co_return co_await map_->written();
 }
 
-Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end) {
+Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end, Locking locking) {
   while (begin < end) {
     const LogicalBlock logical = map_->skip_absent_pages(block_at(begin));
     begin = std::max(begin, offset_of(logical));
@@ -129,8 +134,11 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end) {
         partial ? logical + 1
                 : std::min({logical + blocks_per_zeroing, page_end(logical), block_at(end)});
     const uint64_t step_end = std::min(end, offset_of(stop));
-    auto ticket =
-        co_await ranges_.exclusive(round_down(begin, page_bytes), round_up(step_end, page_bytes));
+    std::optional<RangeLock::Ticket> ticket;
+    if (locking == Locking::by_page) {
+      ticket.emplace(co_await ranges_.exclusive(round_down(begin, page_bytes),
+                                                round_up(step_end, page_bytes)));
+    }
     if (partial) {
       CO_TRY(co_await zero_part_of_block(begin, step_end));
     } else {
