@@ -1,5 +1,7 @@
 # What a host may answer from memory
 
+**Since replaced by option 1,** because [a clock can stand still](bugs/stopped-clock.md). The wait in a takeover remains, for older versions.
+
 **Result.** A host answers from memory only for 1.5 heartbeats after its last good one, and otherwise asks the array first. No
 takeover ends until 3 heartbeats after the victim's last, so a host that has been taken over gives no stale answer. This holds.
 

@@ -1,6 +1,6 @@
 # A write that fails for space has made its first part
 
-Broken: that an append lands or fails. Open. Found by the tester of clients and connectors.
+Broken: that an append lands or fails. Fixed. Found by the tester of clients and connectors.
 
 **How it showed.** On a full volume an append across the border of a MiB returned ENOSPC, and not a short count. It was
 repeated, and the file had its first part twice. That is the write at which any appender meets a full volume.
@@ -8,11 +8,12 @@ repeated, and the file had its first part twice. That is the write at which any 
 **Cause.** `Content::write` (src/map/content.cc) writes the pieces that fit, which grow the file, and returns only the
 starved piece's error. `write_checked` (src/fuse/changes.cc) passes that on.
 
-**Fix.** None yet. Suggested: get every block of a growing write before any piece is written. Or answer a short count, but
-beware that the kernel undoes a short asynchronous growing write by a truncate.
+**Fix.** A write of up to a MiB, which is the most that the mount or a file export is sent, gets all its blocks before it
+sends anything. The kernel gives a longer one a short count.
 
-**Test.** `test_an_append_that_fails_leaves_nothing`, which is expected to fail.
+**Test.** `test_an_append_that_fails_leaves_nothing` and `test_a_write_into_holes_that_fails_leaves_nothing`, in
+`tests/filesystem/test_ends_of_files.py`, find five bytes without the fix.
 
-**Cost.** None.
+**Cost.** A write that is refused may keep one zeroed block. A socket's write of over 1 MiB locks each block apart.
 
 **Attacks.** None yet.

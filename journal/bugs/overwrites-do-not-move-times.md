@@ -12,12 +12,9 @@ crash or a restart that time stayed for good. `rsync -a` exited with 0 and kept 
 takeover, and whoever next holds a dead writer's file, move the time on to now, unless the latest time [was set](set-time-is-undone.md).
 Only the daemon does this (`MountOptions::records_times`); the simulation does not.
 
-Still open: a write that follows a set time is under that time if its host dies before the next record. To close that, the first
-write after a set would have to wait for the inode, on workers too, and a writer does not hear of a peer's set at all.
-`setxattr` does not move ctime.
+A write that follows a set time is [a bug of its own](write-hides-under-a-set-time.md).
 
 **Test.** `tests/filesystem/test_what_backups_see.py`. Without the fix a peer's time stands still, and stays so after a restart or a crash.
-`test_a_write_just_before_a_crash_moves_a_time_that_was_set` is expected to fail.
 
 **Cost.** A read and a compare-and-write a second for each file that is being written, four at a time on a host. A restart or a
 crash moves the times of open files that had been written, even long before. No change of format.

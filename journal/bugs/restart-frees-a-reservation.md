@@ -1,6 +1,6 @@
 # A restart frees space that was reserved beyond a file's end
 
-Broken: that a restart only delays calls. Open. Found by the tester of clients and connectors.
+Broken: that a restart only delays calls. Fixed, but not for a crash of the host. Found by the tester of clients and connectors.
 
 **How it showed.** A file with 64 MiB reserved by `FALLOC_FL_KEEP_SIZE` was open at an orderly restart. Its next write
 gave that space away, so later ones could get ENOSPC. A crash does the same.
@@ -8,10 +8,14 @@ gave that space away, so later ones could get ENOSPC. A crash does the same.
 **Cause.** The root is `unclean`, so `Content::scrub` calls `clear_beyond_end` (src/map/content_ranges.cc), which discards
 every block past the end.
 
-**Fix.** None yet. Suggested: have a scrub zero those blocks in place, and discard only after an interrupted truncate.
+**Fix.** In a tenure that a restart has adopted, the scrub zeroes those blocks in place: a truncate that the restart cut
+short is made again, and frees its own. Still open: after a takeover a reservation cannot be told from what a truncate has
+left. That takes a new field in the root page.
 
-**Test.** `test_a_reservation_outlives_a_restart`, which is expected to fail.
+**Test.** `test_a_reservation_outlives_a_restart` and `test_a_reservation_outlives_a_restart_and_a_close`, in
+`tests/filesystem/test_ends_of_files.py`, lose the space without the fix. `test_a_reservation_outlives_a_crash` is expected
+to fail.
 
-**Cost.** None.
+**Cost.** After a restart, such a file waits until the array has zeroed its reservation again.
 
 **Attacks.** None yet.

@@ -1,6 +1,6 @@
 # rmdir refuses a directory that was seen to be empty
 
-Broken: that hosts which race on a name get the answers of one host. Open. Found by the tester of the core.
+Broken: that hosts which race on a name get the answers of one host. Fixed. Found by the tester of the core.
 
 **How it showed.** A host saw a peer's unlink take effect, and its rmdir then gave ENOTEMPTY: once in 200 with no fault,
 and always if one reply to the peer took 0.3 s. Two hosts that run `rm -r` on one tree can meet it.
@@ -8,11 +8,13 @@ and always if one reply to the peer took 0.3 s. Two hosts that run `rm -r` on on
 **Cause.** `TreeRules::check_empty` (src/names/tree_rules.cc) counts a name that is locked but has no file as an occupant,
 and waits only if its holder is silent.
 
-**Fix.** None yet. Suggested: give up the directory's lease, wait for that lock to go, and try again. Waiting under the
-lease would deadlock with a create.
+**Fix.** The remover waits for that lock to go, and looks again. It keeps the lease meanwhile, since [nobody waits for that
+under a lock](two-renames-deadlock.md) any more.
 
-**Test.** `test_a_directory_that_was_seen_empty_can_be_removed`, which is expected to fail.
+**Test.** `test_a_directory_that_was_seen_empty_can_be_removed`, in `tests/filesystem/test_racing_hosts.py`, gets ENOTEMPTY
+without the fix.
 
-**Cost.** None.
+**Cost.** A host of 0.2 does wait under its lock. If its create meets such an rmdir, both wait for 75 s, and one gets
+EAGAIN.
 
 **Attacks.** None yet.

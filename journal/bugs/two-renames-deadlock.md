@@ -1,6 +1,6 @@
 # Two renames wait for each other
 
-Broken: that hosts which race on a name get the answers of one host. Open. Found by the tester of the core.
+Broken: that hosts which race on a name get the answers of one host. Fixed. Found by the tester of the core.
 
 **How it showed.** One host renamed p/E over the empty directory p/D, while another renamed p/E to p/D/E. Both hung for 75
 s, and one or both then got EAGAIN. A third host's unrelated move of a directory waited 72 s. It is rare by accident, but
@@ -10,11 +10,11 @@ any user with a login on two hosts can repeat it.
 second holds that lock, and the one on moving directories, and waits for D's lease in `wait_for_remover`
 (src/names/tree_rules.cc).
 
-**Fix.** None yet. Suggested: never wait for a remover under the locks of names. Return `Tried::again`, unlock, wait, and
-start again.
+**Fix.** Whoever finds a directory in removal gives up all that it holds, waits for the remover, and begins again.
 
-**Test.** `test_two_renames_of_one_directory_do_not_wait_for_each_other`, which is expected to fail.
+**Test.** `test_two_renames_of_one_directory_do_not_wait_for_each_other`, in `tests/filesystem/test_racing_hosts.py`, hangs
+without the fix.
 
-**Cost.** None.
+**Cost.** Such a change locks its names twice.
 
 **Attacks.** None yet.

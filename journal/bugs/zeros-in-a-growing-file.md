@@ -1,6 +1,6 @@
 # A reader gets zeros at the end of a growing file
 
-Broken: that ordinary programs get no wrong answer. Open. Found by the tester of clients and connectors, and on a peer by
+Broken: that ordinary programs get no wrong answer. Fixed, but for the case below. Found by the tester of clients and connectors, and on a peer by
 the tester of the core.
 
 **How it showed.** With no fault, `tail -f` beside a writer of whole sectors printed zeros for about 1% of the bytes, and
@@ -10,11 +10,15 @@ a busier follower got 38%. A writable descriptor on a peer got them too, even wi
 whole sectors holds only a shared lock of its range, so `Content::read` passes it. A peer's view takes the size from the
 journal, whose record goes out beside the data.
 
-**Fix.** None yet. Suggested: send a growing write's resize record, and show its size, only after its data has returned,
-which costs an append one more round trip. An exclusive lock beyond the old end would cure only the writer's own host.
+**Fix.** The size is committed only once the data is back, and that of every growing write which began earlier. What a crash
+leaves beyond the end is scrubbed, as before. A write that the array fails still grows the file, since it may have landed.
+`copy_file_range` grows a file one piece at a time. Still open: the kernel sends the pieces of an asynchronous write of over
+1 MiB all at once, and one that comes late, or waits for space, shows as zeros until it lands.
 
-**Test.** `test_a_reader_sees_no_zeros_where_an_append_is_landing`, which is expected to fail.
+**Test.** `test_a_reader_sees_no_zeros_where_an_append_is_landing`, in `tests/filesystem/test_ends_of_files.py`, reads a
+zero without the fix. The scenario `a_new_leaf_or_map_block_costs_no_round_trip` now sets its image's size first.
 
-**Cost.** None.
+**Cost.** One more round trip for a write past the end, which a qcow2 image makes as it grows. A copy within the mount has
+one MiB under way, not 16.
 
 **Attacks.** None yet.

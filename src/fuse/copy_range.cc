@@ -41,6 +41,9 @@ Task<Result<uint64_t>> copy_step(Connection& connection, RangeCopy copy, uint64_
   }
 
   uint64_t length = std::min({*hole - copy.from_offset, limit, bytes_per_step});
+  // A piece that grew the file before its turn would show the earlier ones as zeros.
+  const uint64_t size = copy.to.handle->size();
+  length = std::min(length, copy.to_offset < size ? size - copy.to_offset : max_request_bytes);
   TaskGroup pieces(connection.filesystem.host.loop());
   for (uint64_t skip = 0; skip < length; skip += max_request_bytes) {
     pieces.spawn(copy_piece(connection, copy, skip, std::min(max_request_bytes, length - skip)));

@@ -196,7 +196,7 @@ Task<Status> Handle::vouch() {
   CO_TRY(check_awake());
   HostSession& session = image_->context().session;
   CO_TRY(co_await session.confirmed());
-  co_return co_await session.vouch_for(session.runtime().now());
+  co_return co_await session.vouch_for(session.moment());
 }
 
 Status Handle::check_awake() const { return user_->is_suspended ? fail(suspended(*user_)) : ok(); }

@@ -437,7 +437,6 @@ def test_without_its_guard_an_append_to_an_export_leaves_a_gap(make_scene):
     assert append_after_a_stat_has_crossed_a_shrink(scene) == b"AAAA" + bytes(4) + b"B"
 
 
-@known_issue("stat reads a stalled writer's journal only for a file that is open here")
 def test_stat_shows_what_a_stalled_writer_has_fsynced(make_scene, start_program):
     scene = make_scene()
     writer = start_program(scene.peer).do("f = os.open('file', os.O_RDWR | os.O_APPEND); os.write(f, b'B')")
@@ -445,7 +444,7 @@ def test_stat_shows_what_a_stalled_writer_has_fsynced(make_scene, start_program)
     stall = scene.lab.san.fault("stall", host=scene.peer.name, op="write", sectors=f"{scene.root}+16")
     try:
         writer.do("os.write(f, b'C'); os.fsync(f)")
-        expect([scene.mount.stat().st_size, scene.export.stat().st_size] == [10, 10], "an old size")
+        assert [scene.mount.stat().st_size, scene.export.stat().st_size] == [10, 10]
     finally:
         scene.lab.san.clear(stall)
 

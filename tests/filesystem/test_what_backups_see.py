@@ -13,6 +13,8 @@ from processes import wait_until
 
 LONG_AGO = 10**18
 OVERWRITE = "os.pwrite(f, b'new', 0); os.fsync(f)"
+SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
+LAG_SECONDS = 2
 ENDINGS = ["close", "restart", "crash"]
 
 
@@ -93,6 +95,32 @@ def test_a_time_that_was_set_stays(scene, setter, ending):
 def test_a_write_after_a_time_was_set_moves_it_on(scene):
     scene.writer.do(f"{OVERWRITE}; os.utime(f, ns=({LONG_AGO}, {LONG_AGO})); {OVERWRITE}")
     wait_until(lambda: scene.times()[0] > LONG_AGO, "the time of the write", seconds=20)
+
+
+@pytest.mark.parametrize("change", ["os.utime(f, (1000, 1000))", "time.sleep(3); os.fchmod(f, 0o600)"])
+def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "file").do(SAVE.format("A")).do(change)
+    before = (peer.mount / "file").stat().st_mtime_ns
+    inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
+    lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
+    writer.do(SAVE.format("B"))
+    host.kill()
+    lab.atsfs("evict", peer.mount, host.name)
+    time.sleep(LAG_SECONDS + 1)
+    assert (peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file"
+
+
+@pytest.mark.parametrize("change", [lambda path: os.setxattr(path, "user.a", b"2"),
+                                    lambda path: os.removexattr(path, "user.a")], ids=["set", "remove"])
+def test_a_change_of_an_extended_attribute_moves_ctime(here, there, change):
+    (here / "file").touch()
+    os.setxattr(here / "file", "user.a", b"1")
+    before = (there / "file").stat()
+    change(here / "file")
+    after = (there / "file").stat()
+    assert after.st_ctime_ns > before.st_ctime_ns and after.st_mtime_ns == before.st_mtime_ns
 
 
 def test_an_open_file_has_the_blocks_that_its_stalled_writer_has_fsynced(scene):

@@ -1,20 +1,14 @@
 """Open bugs in what ordinary programs see: data, times, names and locks."""
 
 import os
-import random
 import signal
-import subprocess
 import time
 
-import pytest
-from cast import cut_power, fill, outcome, peek, place_of_write
+from cast import cut_power, outcome, peek
 
 from known_issues import expect, known_issue
-from lab_host import RESTART
 from mounted import MiB, allocated
-from processes import program
 
-PIECE = 56 * 512  # no record of the volume has this length
 LAG_SECONDS = 2
 SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
 
@@ -30,12 +24,12 @@ def test_syncfs_saves_a_write(cast):
     expect(peek(peer.mount / "file") == b"B", "the write is gone")
 
 
-@known_issue("a crash moves on no time that was set, and a write's is recorded only once a second")
-@pytest.mark.parametrize("change", ["os.utime(f, (1000, 1000))", "time.sleep(3); os.fchmod(f, 0o600)"])
-def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):
+@known_issue("a writer does not hear of a time that a peer sets, and records a write's only once a second")
+def test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set(cast):
     lab = cast.lab()
     host, peer = lab.hosts
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A")).do(change)
+    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
+    os.utime(peer.mount / "file", (1000, 1000))
     before = (peer.mount / "file").stat().st_mtime_ns
     inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
     lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
@@ -46,107 +40,15 @@ def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):
     expect((peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file")
 
 
-@known_issue("a file grows before its data is there")
-@pytest.mark.parametrize("readers_host", [0, 1], ids=["here", "on a peer"])
-def test_a_reader_sees_no_zeros_where_an_append_is_landing(cast, readers_host):
-    lab = cast.lab()
-    writer = cast.holder(lab.hosts[0].mount / "log").do(f"os.write(f, b'A' * {PIECE}); os.fsync(f)")
-    reader = cast.holder(lab.hosts[readers_host].mount / "log")
-    stall = lab.san.fault("stall", op="write", sectors=f"{place_of_write(lab, PIECE) + PIECE // 512}+1")
-    writer.begin("os.write(f, b'B' * 4096)")
-    lab.san.wait_until_held()
-    time.sleep(LAG_SECONDS)
-    seen = outcome(reader, f"answer = os.pread(f, 1, {PIECE})", seconds=3)
-    lab.san.clear(stall)
-    expect(seen != b"\0", "it read a zero that nobody wrote")
-
-
-@known_issue("a peer's old size outlives the bytes that a truncate zeroes")
-def test_a_peer_reads_no_zeros_after_a_truncate(cast):
-    host, peer = cast.lab().hosts
-    writer, reader = cast.holder(host.mount / "file"), cast.program(peer.mount)
-    for _ in range(3):
-        writer.do("os.pwrite(f, b'A' * 8000, 0); os.fsync(f)")
-        time.sleep(1)
-        reader.do("f = os.open('file', os.O_RDONLY); os.pread(f, MiB, 0)")
-        writer.do("os.ftruncate(f, 100); os.fsync(f)")
-        expect(0 not in reader.ask("os.pread(f, MiB, 0)"), "it read contents that the file never had")
-
-
-@known_issue("a write that is refused for space has made its first part")
-def test_an_append_that_fails_leaves_nothing(cast):
-    host, = cast.lab(hosts=1, size="4G").hosts
-    writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND")
-    writer.do("os.write(f, b'.' * (MiB - 5))")
-    fill(cast.program(host.mount))
-    answer = writer.ask("os.write(f, b'0123456789')")
-    expect(answer != "ENOSPC" or not peek(host.mount / "log", MiB - 5), "five of its bytes are in the file")
-
-
-@known_issue("the first write after a restart frees what was reserved beyond the end")
-def test_a_reservation_outlives_a_restart(cast):
-    host, = cast.lab(hosts=1).hosts
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
-    writer.do("fallocate(f, KEEP_SIZE, 0, 64 * MiB); os.fsync(f)")
-    host.kill_daemon(RESTART).start()
-    writer.do("os.pwrite(f, b'B' * 4096, 4096); os.fsync(f)")
-    expect(allocated(host.mount / "file") >= 64 * MiB, "the reserved space is gone")
-
-
-@known_issue("two renames take a lease and a name's lock in opposite orders")
-def test_two_renames_of_one_directory_do_not_wait_for_each_other(cast):
-    lab = cast.lab(latency="100us-1ms")
-    first, second = (cast.program(host.mount) for host in lab.hosts)
-    deadline, turn = time.monotonic() + 20, 0
-    while time.monotonic() < deadline:
-        turn += 1
-        first.do(f"os.makedirs('{turn}/D'); os.mkdir('{turn}/E')")
-        first.begin(f"time.sleep({random.Random(turn).random() * 0.008}); os.rename('{turn}/E', '{turn}/D')")
-        second.begin(f"os.rename('{turn}/E', '{turn}/D/E')")
-        expect(first.has_answered(10) and second.has_answered(10), "the renames hang")
-        first.answer()
-        second.answer()
-
-
-@known_issue("the loser of a race for a name waits for the file that had it")
-def test_a_file_that_is_only_read_can_be_replaced_by_two_hosts_at_once(cast):
-    lab = cast.lab(latency="100us-1ms")
-    (lab.hosts[0].mount / "file").write_text("old")
-    racers = [cast.program(host.mount) for host in lab.hosts]
-    for _ in range(5):
-        for number, racer in enumerate(racers):
-            racer.do(f"os.close(os.open('new{number}', os.O_CREAT)); f = os.open('file', os.O_RDONLY)")
-        for number, racer in enumerate(racers):
-            racer.begin(f"os.rename('new{number}', 'file')")
-        expect("EBUSY" not in [racer.answer() for racer in racers], "a rename got EBUSY")
-        for racer in racers:
-            racer.ask("os.close(f)")
-
-
-@known_issue("a name that is still locked counts as an occupant")
-def test_a_directory_that_was_seen_empty_can_be_removed(cast):
+@known_issue("after a takeover, a reservation looks like what an interrupted truncate has left")
+def test_a_reservation_outlives_a_crash(cast):
     lab = cast.lab()
     host, peer = lab.hosts
-    deleter = cast.program(host.mount).do("os.mkdir('d'); os.close(os.open('d/file', os.O_CREAT))")
-    remover = cast.program(peer.mount)
-    inode = lab.json("inspect", lab.url, "inode", "/d/file")["records"][0]["sector"]
-    lab.san.fault("stall", host=host.name, op="compare_and_write", sectors=f"{inode}+1", where="reply")
-    deleter.begin("os.unlink('d/file')")
-    answer = outcome(remover, "while os.path.exists('d/file'): time.sleep(0.01)\nos.rmdir('d')")
-    expect(answer != "ENOTEMPTY", "rmdir got ENOTEMPTY")
-
-
-@known_issue("atsfs limit reads both caps and writes both back")
-def test_two_caps_that_are_set_at_once_both_hold(cast):
-    lab = cast.lab(latency="1ms")
-    here, there = (host.mount / "image" for host in lab.hosts)
-    here.touch()
-    for turn in range(1, 21):
-        commands = [subprocess.Popen([program("atsfs"), "limit", *words]) for words in (
-            [here, "--iops", str(1000 + turn)], [there, "--bandwidth", f"{100 + turn}M"])]
-        if [command.wait(120) for command in commands] == [0, 0]:
-            expect(lab.json("limit", here) == {"iops": 1000 + turn, "bytes_per_second": (100 + turn) * MiB},
-                   "a cap that was confirmed is gone")
+    cast.holder(host.mount / "file").do(SAVE.format("A")).do("fallocate(f, KEEP_SIZE, 0, 64 * MiB); os.fsync(f)")
+    host.kill()
+    lab.atsfs("evict", peer.mount, host.name)
+    cast.holder(peer.mount / "file").do(SAVE.format("B"))
+    expect(allocated(peer.mount / "file") >= 64 * MiB, "the reserved space is gone")
 
 
 @known_issue("QEMU's other bytes are locked only on their own host")

@@ -1,0 +1,22 @@
+# A write left a file's time as it was set, and `setxattr` left ctime
+
+Broken: that backups get no wrong answer. Fixed, unless another host set the time. Found by a tester.
+
+**How it showed.** An open file was given a time, a mode, an owner or a name, and then written. Its host died within a
+second, and the time stayed for good, so rsync skipped the file. A change of an extended attribute moved no time at all.
+
+**Cause.** A crash [moves no time that was set](overwrites-do-not-move-times.md), and a write's own is recorded only once a
+second. Any change of the inode passed for a set time. Extended attributes lie outside the inode.
+
+**Fix.** The first change after a time was set first checkpoints the root with a new time. A set time is marked by an odd
+distance to ctime, which every other change keeps. A change of an extended attribute is followed by one of the inode. Still
+open: a writer does not hear of a time that a peer sets. It would have to ask the inode before each write.
+
+**Test.** `test_a_write_just_before_a_crash_moves_a_time_that_was_set` and
+`test_a_change_of_an_extended_attribute_moves_ctime`, in `tests/filesystem/test_what_backups_see.py`, find the old time
+without the fix. `test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set` is expected to fail.
+
+**Cost.** A checkpoint for that first change, and a read and a compare-and-write for each change of an extended attribute. A
+crash between those two leaves ctime as it was. A ctime may be a nanosecond late.
+
+**Attacks.** None yet.

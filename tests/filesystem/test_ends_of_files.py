@@ -1,0 +1,75 @@
+"""A file ends where its data does, for every reader, and what lies beyond stays reserved."""
+
+import time
+
+import pytest
+from cast import fill, outcome, peek, place_of_write
+
+from lab_host import RESTART
+from mounted import MiB, allocated
+
+PIECE = 56 * 512  # no record of the volume has this length
+LAG_SECONDS = 2
+SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
+
+
+@pytest.mark.parametrize("readers_host", [0, 1], ids=["here", "on a peer"])
+def test_a_reader_sees_no_zeros_where_an_append_is_landing(cast, readers_host):
+    lab = cast.lab()
+    writer = cast.holder(lab.hosts[0].mount / "log").do(f"os.write(f, b'A' * {PIECE}); os.fsync(f)")
+    reader = cast.holder(lab.hosts[readers_host].mount / "log")
+    stall = lab.san.fault("stall", op="write", sectors=f"{place_of_write(lab, PIECE) + PIECE // 512}+1")
+    writer.begin("os.write(f, b'B' * 4096)")
+    lab.san.wait_until_held()
+    time.sleep(LAG_SECONDS)
+    seen = outcome(reader, f"answer = os.pread(f, 1, {PIECE})", seconds=3)
+    lab.san.clear(stall)
+    assert seen != b"\0", "it read a zero that nobody wrote"
+
+
+def test_a_peer_reads_no_zeros_after_a_truncate(cast):
+    host, peer = cast.lab().hosts
+    writer, reader = cast.holder(host.mount / "file"), cast.program(peer.mount)
+    for _ in range(3):
+        writer.do("os.pwrite(f, b'A' * 8000, 0); os.fsync(f)")
+        time.sleep(1)
+        reader.do("f = os.open('file', os.O_RDONLY); os.pread(f, MiB, 0)")
+        writer.do("os.ftruncate(f, 100); os.fsync(f)")
+        assert 0 not in reader.ask("os.pread(f, MiB, 0)"), "it read contents that the file never had"
+
+
+def test_an_append_that_fails_leaves_nothing(cast):
+    host, = cast.lab(hosts=1, size="4G").hosts
+    writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND")
+    writer.do("os.write(f, b'.' * (MiB - 5))")
+    fill(cast.program(host.mount))
+    answer = writer.ask("os.write(f, b'0123456789')")
+    assert answer != "ENOSPC" or not peek(host.mount / "log", MiB - 5), "five of its bytes are in the file"
+
+
+def test_a_write_into_holes_that_fails_leaves_nothing(cast):
+    host, = cast.lab(hosts=1, size="4G").hosts
+    writer = cast.holder(host.mount / "image").do(SAVE.format("A")).do("os.ftruncate(f, 2 * MiB)")
+    fill(cast.program(host.mount))
+    assert writer.ask("os.pwrite(f, b'0123456789', MiB - 5)") == "ENOSPC"
+    assert peek(host.mount / "image", MiB - 5, 10) == bytes(10)
+
+
+def test_a_reservation_outlives_a_restart(cast):
+    host, = cast.lab(hosts=1).hosts
+    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
+    writer.do("fallocate(f, KEEP_SIZE, 0, 64 * MiB); os.fsync(f)")
+    host.kill_daemon(RESTART).start()
+    writer.do("os.pwrite(f, b'B' * 4096, 4096); os.fsync(f)")
+    assert allocated(host.mount / "file") >= 64 * MiB, "the reserved space is gone"
+
+
+def test_a_reservation_outlives_a_restart_and_a_close(cast):
+    lab = cast.lab(hosts=1)
+    host, = lab.hosts
+    writer = cast.holder(host.mount / "file").do(f"os.write(f, b'A' * {PIECE})")
+    writer.do("fallocate(f, KEEP_SIZE, 0, 8 * MiB); os.fsync(f)")
+    host.kill_daemon(RESTART).start()
+    writer.do("os.close(f); f = os.open('file', os.O_RDWR); os.ftruncate(f, 4 * MiB)")
+    assert allocated(host.mount / "file") == 8 * MiB
+    assert (host.mount / "file").read_bytes() == b"A" * PIECE + bytes(4 * MiB - PIECE)
