@@ -25,6 +25,7 @@ SCENARIO(a_block_is_durably_zero_before_it_is_mapped) {
   }
   for (size_t host : {0, 1}) stage.mount(host);
   CheckedFile& image = stage.create(0, "image");
+  stage.must(image.truncate(20 * block_bytes));  // or a scrub would hide the last block's end
   for (uint64_t block = 0; block < 20; ++block) {
     stage.must(image.write(block * block_bytes + page_bytes, page_bytes));
   }

@@ -126,9 +126,11 @@ SCENARIO(a_release_that_meets_damage_forgets_no_block) {
 
 // Host 0 has died with synced blocks that only its journal knows of.
 struct Wreck : Stage {
-  explicit Wreck(uint64_t seed, size_t hosts = 2) : Stage(small_cluster(seed, hosts)) {
+  explicit Wreck(uint64_t seed, size_t hosts = 2, uint64_t size = 0)
+      : Stage(small_cluster(seed, hosts)) {
     CheckedFile& image = create(0, "image");
     file = image.id().index;
+    if (size > 0) must(image.truncate(size));
     populate(image, 0, 1);
     cluster.run_for(window());
     const uint64_t checkpoints = cluster.volume(0).counters().checkpoints;
@@ -244,7 +246,7 @@ SCENARIO(a_wiped_copy_is_not_the_end_of_a_journal) {
 // A page that reached only one copy is applied to the map but not to the region. Then the recoverer
 // dies, and that copy cannot be read for a while.
 SCENARIO(half_a_replay_needs_the_page_that_it_applied) {
-  Wreck stage(seed, 3);
+  Wreck stage(seed, 3, 2 * block_bytes);  // so that the last page maps a block
   const Geometry& geometry = stage.geometry;
   Sequence last = stage.journals_end();
   --last.value;
