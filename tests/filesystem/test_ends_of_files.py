@@ -1,12 +1,14 @@
 """A file ends where its data does, for every reader, and what lies beyond stays reserved."""
 
 import time
+from functools import partial
 
 import pytest
 from cast import fill, outcome, peek, place_of_write
 
 from lab_host import RESTART
 from mounted import MiB, allocated
+from processes import ROOT
 
 PIECE = 56 * 512  # no record of the volume has this length
 LAG_SECONDS = 2
@@ -52,7 +54,7 @@ def test_a_write_into_holes_that_fails_leaves_nothing(cast):
     writer = cast.holder(host.mount / "image").do(SAVE.format("A")).do("os.ftruncate(f, 2 * MiB)")
     fill(cast.program(host.mount))
     assert writer.ask("os.pwrite(f, b'0123456789', MiB - 5)") == "ENOSPC"
-    assert peek(host.mount / "image", MiB - 5, 10) == bytes(10)
+    assert peek(host.mount / "image", MiB - 5, 10) == bytes(10), "five of its bytes are in the file"
 
 
 def test_a_reservation_outlives_a_restart(cast):
@@ -73,3 +75,16 @@ def test_a_reservation_outlives_a_restart_and_a_close(cast):
     writer.do("os.close(f); f = os.open('file', os.O_RDWR); os.ftruncate(f, 4 * MiB)")
     assert allocated(host.mount / "file") == 8 * MiB
     assert (host.mount / "file").read_bytes() == b"A" * PIECE + bytes(4 * MiB - PIECE)
+
+
+@pytest.mark.parametrize("guard, test, says", [
+    ("size_follows_the_data", partial(test_a_reader_sees_no_zeros_where_an_append_is_landing, readers_host=0),
+     "a zero that nobody wrote"),
+    ("truncate_outdates_views", test_a_peer_reads_no_zeros_after_a_truncate, "the file never had"),
+    ("write_is_placed_first", test_a_write_into_holes_that_fails_leaves_nothing, "five of its bytes"),
+], ids=["append", "truncate", "full"])
+def test_without_its_guard_the_end_is_wrong(cast, monkeypatch, guard, test, says):
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", guard)
+    cast.lab = partial(cast.lab, bin_directory=ROOT / "build-hooks/bin")
+    with pytest.raises(AssertionError, match=says):
+        test(cast)
