@@ -12,6 +12,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [What we take from VMFS, and where we depart](vmfs.md). Start here.
 - [The core sees no timeouts, and no task is ever cancelled](no-timeouts.md)
 - [Fencing by the device, or by waiting](timed-fencing.md)
+- [Writing through the array's cache](write-through.md)
 - [The journal is a prefix](journal-prefix.md)
 - [A journal of whole pages, in two places](journal-pages.md)
 - [Changing the format under running hosts](format-changes.md)

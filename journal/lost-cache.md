@@ -1,5 +1,7 @@
 # When the array may have lost its cache
 
+What this says of unflushed writes no longer holds: atsfs now [writes through](write-through.md).
+
 **Result.** A host keeps each unflushed write in a mapped file, and it or its successor sends them all again whenever the array
 may have lost its cache. No flush then vouches for a lost write, for 70 to 90 ns more on each small one. This holds.
 

@@ -1,5 +1,7 @@
 # One verdict, and resuming after a takeover
 
+What this says of unflushed writes no longer holds: atsfs now [writes through](write-through.md).
+
 **Result.** One comparison of tenures says whether the disk has changed since a guest last saw it, for a release, a migration, a
 restart and a resume. A fenced guest may resume if no other host has had its disk, and its unflushed writes read back intact. It
 holds, but for whom it binds:

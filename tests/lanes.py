@@ -14,6 +14,7 @@ FIRST = [
     "tests/storage/",
     "tests/known/test_known_kernel_devices.py",
     "tests/known/test_known_arrays.py",
+    "tests/storage/test_writing_through.py",
     "tests/guests/test_libvirt.py",
     "tests/guests/test_long_silences.py",
     "tests/guests/test_restart_campaign.py",

@@ -146,6 +146,11 @@ void Array::power_cut(PowerCut cut) {
   engine_->power_cut(cut);
 }
 
+void Array::drop_cache() {
+  std::lock_guard lock(engine_->lock);
+  engine_->medium.lose_power({PowerCut::Loss::everything}, engine_->runtime);
+}
+
 SessionId Array::newest_session() const {
   std::shared_lock lock(engine_->lock);
   return engine_->last_session;

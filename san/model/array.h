@@ -82,6 +82,8 @@ class Array {
   void meddle(Management function);
   // Ends every session and command, and forgets registrations that were made without APTPL.
   void power_cut(PowerCut cut = {});
+  // Loses all that is only in the cache. Sessions go on, and nobody is told.
+  void drop_cache();
   SessionId newest_session() const;
   void reconfigure(Configuration next);
   Status grow(uint64_t bytes);

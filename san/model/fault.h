@@ -90,6 +90,7 @@ struct Treatment {
   bool garbage = false;
   // For a tear: bit i % 64 says whether sector i lands. Random if empty.
   std::optional<uint64_t> landing_sectors;
+  bool lacks_fua = false;  // as if its sender had not set the bit
 };
 
 // What an administrator can change while hosts are logged in.

@@ -59,6 +59,7 @@ void Engine::arrive(const JobHandle& job) {
   job->sent_at = runtime.now();
   job->key_when_sent = session.access.key;
   if (interceptor) job->treatment = interceptor(job->view());
+  if (job->treatment.lacks_fua) job->decoded.force_unit_access = false;
   Duration delay = draw(options.fabric_delay) + time_on_link(inbound_, job->request.data.size());
   if (const auto* slow = faults.take(Effect::slow, session.nexus, session.id, &job->decoded)) {
     delay += slow->fault.delay;

@@ -194,21 +194,19 @@ Task<Status> HostSession::read(Sector first, std::span<uint8_t> into, Lane lane)
   co_return co_await read(first, Buffers(&piece, 1), lane);
 }
 
-Task<Status> HostSession::write(Sector first, Buffers from, Route route, Label label) {
-  recovery_writes_ += route.lane == Lane::recovery;
-  return within_volume(first, send(device_.write(first, from, route, label), route.lane));
+Task<Status> HostSession::write(Sector first, Buffers from, Route route) {
+  return within_volume(first, send(device_.write(first, from, route), route.lane));
 }
 
-Task<Status> HostSession::write(Sector first, std::span<const uint8_t> from, Lane lane,
-                                Label label) {
+Task<Status> HostSession::write(Sector first, std::span<const uint8_t> from, Lane lane) {
   const iovec piece = as_iovec(from);
-  co_return co_await write(first, Buffers(&piece, 1), lane, label);
+  co_return co_await write(first, Buffers(&piece, 1), lane);
 }
 
-Task<Status> HostSession::zero(std::span<const Extent> extents, Lane lane, Label label) {
+Task<Status> HostSession::zero(std::span<const Extent> extents, Lane lane) {
   Sector last;
   for (const Extent& extent : extents) last = std::max(last, extent.first);
-  return within_volume(last, send(device_.zero(extents, lane, label), lane, !extents.empty()));
+  return within_volume(last, send(device_.zero(extents, lane), lane, !extents.empty()));
 }
 
 Task<Status> HostSession::unmap(std::span<const Extent> extents, Lane lane) {
@@ -225,17 +223,6 @@ void HostSession::give_up_flushes() {
   reached("replays_flush_given_up");
   recall_ = Recall::all;
   flushed_.notify_all();
-}
-
-// We are about to yield, and a write that is not flushed may be sent again at any time. If they are
-// forgotten, the successor finds what a dead recoverer would have left, and it flushes first.
-Task<> HostSession::settle_recovery_writes() {
-  if (!guard("yield_is_flushed")) co_return;
-  const Status flushed = co_await barrier(Lane::recovery);
-  if (!was_recalled(flushed)) co_return;  // any other failure has fenced this host
-  ATSFS_ASSERT(recall_ == Recall::all);   // so no replay that has lost its writes can succeed
-  if (!guard("unflushed_replay_is_forgotten")) co_return;
-  (void)co_await recovery_steps_.track(device_.forget_recovery_writes());
 }
 
 Task<Status> HostSession::flush(Lane lane) {

@@ -91,9 +91,9 @@ class HostSession {
 
   Task<Status> read(Sector first, Buffers into, Route route);
   Task<Status> read(Sector first, std::span<uint8_t> into, Lane lane);
-  Task<Status> write(Sector first, Buffers from, Route route, Label label = {});
-  Task<Status> write(Sector first, std::span<const uint8_t> from, Lane lane, Label label = {});
-  Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {});
+  Task<Status> write(Sector first, Buffers from, Route route);
+  Task<Status> write(Sector first, std::span<const uint8_t> from, Lane lane);
+  Task<Status> zero(std::span<const Extent> extents, Lane lane);
   Task<Status> unmap(std::span<const Extent> extents, Lane lane);
   Task<Status> flush(Lane lane);
   // A flush that is only for ordering, and so is left out when there is no cache to lose.
@@ -112,22 +112,19 @@ class HostSession {
   // Every command in the recovery lane is one of these.
   Unanswered& recovery_steps() { return recovery_steps_; }
   // Runs `replay`, which uses that lane. A recall fails all replays that are running, and any that
-  // begin before those have ended. Nothing that a failed one has written can be sent again.
+  // begin before those have ended.
   template <typename T>
   Task<Result<T>> recallable(Task<Result<T>> replay) {
     ++replays_;
-    const uint64_t writes = recovery_writes_;
     Result<T> outcome = co_await replay;
-    if (!outcome && recovery_writes_ != writes) co_await settle_recovery_writes();
     ATSFS_ASSERT(replays_ > 0);
     if (--replays_ == 0) recall_ = Recall::none;
     co_return outcome;
   }
   void recall_recovery(Duration age);
-  // A recall that ends no session, and also ends the replays' waits for flushes. Only while every
-  // unflushed write of that lane is a replay's.
+  // A recall that ends no session, and also ends the replays' waits for flushes.
   void give_up_flushes();
-  bool is_flushing_a_replay() const { return replay_flushes_ > 0 && !device_.is_resending(); }
+  bool is_flushing_a_replay() const { return replay_flushes_ > 0; }
 
   // Passes on the outcome of a Device call, fencing the session if the device is.
   template <typename T>
@@ -146,7 +143,6 @@ class HostSession {
   template <typename T>
   Task<Result<T>> send(Task<Result<T>> command, Lane lane, bool meets_array = true);
   void confirm_until(Instant time);
-  Task<> settle_recovery_writes();
   Task<Status> flush_a_replay();
   Task<> flush_into(std::shared_ptr<std::optional<Status>> outcome);
   Task<Result<std::optional<Superblock>>> read_once_durable();
@@ -168,7 +164,6 @@ class HostSession {
   Semaphore vouching_{runtime_};
   std::atomic<Instant> may_answer_until_ = Instant::min();
   Unanswered recovery_steps_;
-  uint64_t recovery_writes_ = 0;
   uint32_t replays_ = 0, replay_flushes_ = 0;
   Recall recall_ = Recall::none;
   bool quiescent_ = false;

@@ -62,8 +62,8 @@ class DaemonsDevice final : public Device {
   Task<Status> unregister_key() override { co_return ok(); }
 
   Status add_path(std::unique_ptr<Path>) override { return only_reads(); }
-  Task<Status> write(Sector, Buffers, Route, Label) override { co_return only_reads(); }
-  Task<Status> zero(std::span<const Extent>, Lane, Label) override { co_return only_reads(); }
+  Task<Status> write(Sector, Buffers, Route) override { co_return only_reads(); }
+  Task<Status> zero(std::span<const Extent>, Lane) override { co_return only_reads(); }
   Task<Status> unmap(std::span<const Extent>, Lane) override { co_return only_reads(); }
   Task<Status> flush(Lane) override { co_return only_reads(); }
   Task<Result<bool>> compare_and_write(Sector, const SectorBytes&, const SectorBytes&,
@@ -75,7 +75,6 @@ class DaemonsDevice final : public Device {
   Task<Result<Preemption>> preempt(Key, PathBits, IsWanted) override { co_return only_reads(); }
   Task<Status> reset(IsWanted) override { co_return only_reads(); }
 
-  void save_writes_in(SavedWrites&) override {}
   void trust_preemption_on(uint64_t) override {}
   PathBits propose_paths() override { return 0; }
   void note_announced(Sector, PathBits) override {}

@@ -31,7 +31,7 @@ bool Membership::is_predecessor(const Peer& peer) const {
          !is_elsewhere;
 }
 
-Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
+Task<Status> Membership::join(HostIdentity identity) {
   ATSFS_ASSERT(!session_.self());
   identity_ = std::move(identity);
   CO_TRY(co_await registry_.refresh());
@@ -54,7 +54,7 @@ Task<Status> Membership::join(HostIdentity identity, FindLosses find_losses) {
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
       CO_TRY(co_await take_name());
-      co_await succession_.begin(find_losses);
+      succession_.begin();
       CO_TRY(session_.alive());
       if (session_.fencing().keeps_a_reservation()) {
         session_.background().spawn(watch_reservation(session_, registry_, heartbeat_));

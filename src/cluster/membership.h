@@ -16,14 +16,14 @@ class Membership {
 
   // Ends in a host slot, having recovered this host's earlier lives that nobody else had. No
   // other live host then has its name, or can get it.
-  Task<Status> join(HostIdentity identity, FindLosses find_losses);
+  Task<Status> join(HostIdentity identity);
   // Nobody replays the journal of a slot that has left. So this fails, and the slot awaits a
   // takeover, unless `is_checkpointed` holds once nothing more can be written.
   Task<Status> leave(std::function<bool()> is_checkpointed);
   Task<Status> evict(std::string name);
 
   Lineage lineage() const { return succession_.lineage(); }
-  const Losses& losses() const { return succession_.losses(); }
+  bool may_have_lost_writes(Lineage since) const { return succession_.may_have_lost_writes(since); }
   Task<Status> wait_until_ended(Incarnation victim);
   Task<Status> outwait_earlier_lives();
 

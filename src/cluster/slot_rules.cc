@@ -54,9 +54,8 @@ std::vector<SlotIndex> joining_order(std::span<const Peer> peers, uint32_t host_
   auto choice = [&](SlotIndex index) {
     const SlotRecord& slot = peers[index.value].record;
     if (index.value >= host_slots) return Choice::rescue_slot;
-    const bool may_be_needed = slot.state == SlotState::recovered &&
-                               slot.reason != TakeoverReason::restarted &&
-                               guard("joiner_spares_a_peers_journal");
+    const bool may_be_needed =
+        slot.state == SlotState::recovered && slot.reason != TakeoverReason::restarted;
     if (!may_be_needed) return Choice::unneeded;
     return slot.name == joiners_name ? Choice::own_journal : Choice::peers_journal;
   };

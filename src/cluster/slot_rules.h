@@ -9,9 +9,8 @@
 namespace atsfs {
 
 bool may_join_in(const SlotRecord& slot, Key joiners_key);
-// The order in which a joiner tries the slots. A host that a peer took over may need its journal to
-// prove that its guests lost nothing (volume/losses.h), so that slot is its own first choice and
-// everybody else's last.
+// The order in which a joiner tries the slots. The slot of a host that a peer took over is its own
+// first choice and everybody else's last, so that its journal can be inspected meanwhile.
 std::vector<SlotIndex> joining_order(std::span<const Peer> peers, uint32_t host_slots,
                                      std::string_view joiners_name);
 

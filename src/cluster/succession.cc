@@ -8,9 +8,6 @@
 namespace atsfs {
 namespace {
 
-constexpr size_t parallel_writes = 128;
-constexpr std::string_view flush_has_failed = "the array failed a flush of them";
-
 uint64_t place_of(const HostSession& session, const HostIdentity& identity) {
   std::string text =
       fmt::format("{} {} {} ", identity.machine_id, identity.name, session.geometry().volume_id);
@@ -46,17 +43,15 @@ Task<Ending> find_ending(HostSession& session, EventRecord known) {
 
 Succession::Succession(HostSession& session, Registry& registry, LastingMemory* memory)
     : session_(session), registry_(registry) {
-  static_assert(Lasting<RestartRecord>::bytes <= SavedWrites::bytes_left_to_owner);
+  static_assert(Lasting<RestartRecord>::bytes <= LastingMemory::size);
   if (!memory) return;
   memory_.emplace(*memory,
-                  Lasting<RestartRecord>(memory->bytes().first<Lasting<RestartRecord>::bytes>()),
-                  SavedWrites(*memory));
+                  Lasting<RestartRecord>(memory->bytes().first<Lasting<RestartRecord>::bytes>()));
 }
 
 Task<Status> Succession::read_record(const HostIdentity& identity) {
   ATSFS_ASSERT(!session_.self());
   identity_ = identity;
-  if (memory_) session_.device().save_writes_in(memory_->writes);
   const std::optional<RestartRecord> found = memory_ ? memory_->record.load() : std::nullopt;
   if (!found || found->place != place_of(session_, identity_) ||
       !session_.geometry().has_slot(found->life())) {
@@ -86,13 +81,15 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
     if (!is_reused && ending != Ending::farewell) ending = Ending::takeover;  // its slot is proof
   }
   if (ending == Ending::unknown) {
-    break_lineage(loaded ? "its slot has been reused" : loaded.error().message);
+    spdlog::warn("the last mount's guests cannot go on, as the LUN may have gone back in time: {}",
+                 loaded ? "its slot has been reused" : loaded.error().message);
+    break_lineage(true);
   } else if (is_another_history(slot) || ending == Ending::not_on_this_lun) {
     spdlog::warn("this LUN is older than when {} last used it: it is a clone, or was rolled back",
                  identity_.name);
     begin_history();
   } else {
-    owes_writes_ = ending == Ending::takeover;
+    may_yet_inherit_ = ending == Ending::takeover;
   }
   co_return session_.alive();
 }
@@ -105,83 +102,19 @@ bool Succession::is_another_history(const Claim<SlotRecord>& slot) const {
          (slot->key != record_.key || slot->beats < record_.beats);
 }
 
-Task<Status> Succession::inherit(Incarnation victim) {
-  auto turn = co_await settling_.acquire();
-  if (victim != record_.life()) co_return ok();
-  if (!owes_writes_) {
-    name_self();  // it had said farewell, and this recovery's event will replace that
-    co_return ok();
-  }
-  const Status sent = co_await send_saved_writes();
-  CO_TRY(session_.alive());
-  if (sent) {
-    name_self();
-  } else {
-    break_lineage(sent.error().message);
-  }
-  co_return ok();
+// Also if it had said farewell, since this recovery's event will replace that.
+void Succession::inherit(Incarnation victim) {
+  if (victim == record_.life()) name_self();
 }
 
-Task<Status> Succession::send_saved_writes() {
-  ATSFS_ASSERT(memory_ && owes_writes_);
-  if (memory_->writes.resend_policy() == ResendPolicy::none)
-    co_return fail(Code::io, "{}", flush_has_failed);
-  CO_ASSIGN(const std::vector<Piece> saved, memory_->writes.read());
-  if (saved.empty()) co_return ok();
-  if (!guard("inherited_writes_are_sent")) co_return ok();
-  reached("inherited_writes_sent");
-  TaskGroup group(session_.runtime());
-  for (const Piece& piece : newest_content(saved)) {
-    co_await group.wait_until_fewer_than(parallel_writes);
-    group.spawn(send(piece));
-  }
-  const Status sent = co_await group.join();
-  // After a failure too: this host may yet yield the job, and could then still send the rest again.
-  if (guard("inherited_writes_are_flushed")) CO_TRY(co_await session_.barrier(Lane::recovery));
-  CO_TRY(sent);
-  spdlog::info("sent {} unflushed writes of the last mount again", saved.size());
-  co_return ok();
-}
-
-// No other host could do this in our place, so a write that is recalled is tried once more.
-Task<Status> Succession::send(Piece piece) {
-  auto attempt = [&] {
-    if (!piece.data) return session_.zero({&piece.extent, 1}, Lane::recovery);
-    const std::span data(piece.data, piece.extent.sectors * sector_bytes);
-    return session_.write(piece.extent.first, data, Lane::recovery);
-  };
-  const Status sent = co_await attempt();
-  if (!was_recalled(sent)) co_return sent;
-  co_return co_await attempt();
-}
-
-Task<> Succession::begin(const FindLosses& find_losses) {
+void Succession::begin() {
   ATSFS_ASSERT(session_.self() && session_.self().slot.value < session_.geometry().host_slots);
-  auto turn = co_await settling_.acquire();
-  if (session_.is_fenced()) co_return;  // the next life may yet inherit
-  const bool lineage_breaks = owes_writes_ && guard("lineage_needs_inherited_writes");
-  if (lineage_breaks) {
-    co_await give_up_writes(find_losses);
-    if (session_.is_fenced()) co_return;
+  if (session_.is_fenced()) return;  // the next life may yet inherit
+  if (may_yet_inherit_ && guard("takeover_breaks_the_lineage")) {
+    spdlog::info("the last mount's guests wait for 'atsfs resume', as a peer took it over");
+    break_lineage(false);
   }
   name_self();
-  ATSFS_ASSERT(names_self() && !owes_writes_);  // the saved writes are those of the life it names
-  if (memory_) memory_->writes.begin_saving();
-}
-
-Task<> Succession::give_up_writes(const FindLosses& find_losses) {
-  ATSFS_ASSERT(memory_ && owes_writes_);
-  const Result<std::vector<Piece>> saved = memory_->writes.read();
-  if (!saved) co_return break_lineage(saved.error().message);
-  const Result<std::vector<FileIndex>> lost = co_await find_losses(record_.life(), *saved);
-  if (session_.is_fenced()) co_return;  // the next life compares them
-  if (!lost) co_return break_lineage(lost.error().message);
-  // Only now, for a flush may also have failed during the comparison.
-  const ResendPolicy enough = saved->empty() ? ResendPolicy::resend : ResendPolicy::compare;
-  const bool is_beyond_comparing =
-      memory_->writes.resend_policy() > enough && guard("failed_flush_is_not_compared_away");
-  if (is_beyond_comparing) co_return break_lineage(flush_has_failed);
-  break_lineage("a peer took it over", &*lost);
 }
 
 void Succession::note_own_slot() {
@@ -202,7 +135,6 @@ Task<> Succession::note_clean_exit() {
   RestartRecord next = record_;
   next.farewell = farewell.time.time_since_epoch().count();
   store(next);
-  memory_->writes.clear();
   co_await record_event(session_, farewell, Lane::control);
 }
 
@@ -210,21 +142,11 @@ void Succession::begin_history() {
   store({.place = place_of(session_, identity_), .lineage = {session_.runtime().random()}});
 }
 
-void Succession::break_lineage(std::string_view why, const std::vector<FileIndex>* lost) {
+void Succession::break_lineage(bool is_in_doubt) {
   reached("lineage_broken");
-  RestartRecord next{
-      record_.place, {record_.lineage.history, record_.lineage.breaks + 1}, record_.losses};
-  if (lost) {
-    spdlog::info("the last mount's guests wait for 'atsfs resume', as {}. {} files lost writes",
-                 why, lost->size());
-    next.losses.add(*lost, next.lineage);
-  } else {
-    spdlog::warn("the last mount's guests cannot go on, as its unflushed writes may be lost: {}",
-                 why);
-    next.losses.add_everything(next.lineage);
-  }
-  store(next);
-  owes_writes_ = false;
+  const Lineage next{record_.lineage.history, record_.lineage.breaks + 1};
+  store({record_.place, next, is_in_doubt ? next.breaks : record_.doubted_before});
+  may_yet_inherit_ = false;
 }
 
 bool Succession::names_self() const {
@@ -232,17 +154,16 @@ bool Succession::names_self() const {
 }
 
 void Succession::name_self() {
-  if (memory_) memory_->writes.clear();
   const Peer& own = registry_.peer(session_.self().slot);
   store({.place = record_.place,
          .lineage = record_.lineage,
-         .losses = record_.losses,
+         .doubted_before = record_.doubted_before,
          .key = identity_.key.value,
          .slot = own.slot.value,
          .number = session_.self().number,
          .version = own.version,
          .beats = own.record.beats});
-  owes_writes_ = false;
+  may_yet_inherit_ = false;
 }
 
 void Succession::store(const RestartRecord& next) {

@@ -1,30 +1,18 @@
 // What one incarnation of a host leaves to the next, in memory that outlives its process: who it
-// was, how far its slot had come, and the writes that no flush had covered.
+// was, and how far its slot had come.
 //
-// The rule: an incarnation continues its predecessor's Lineage only if every write that the
-// predecessor was told of is on the LUN. Either it left in order, or its successor has sent those
-// writes again and flushed. No notice from the array is needed, and none is asked for. After a
-// peer's takeover they are only compared with the LUN, and the Losses say where a resume is safe.
-// That will not do once the array has failed a flush of them: see ResendPolicy.
+// The rule: an incarnation continues its predecessor's Lineage only if that left in order, or if
+// nobody but this host's own lives has recovered it. Either way every write that the predecessor
+// was told of is on the LUN, unless the LUN has gone back in time, which begins another history.
 //
-// Invariants:
-// - The writes are sent only to the LUN that the record describes, and only by the recoverer that
-//   the slot names, after the drain, and before anyone has begun the replay. Until then all that
-//   the dead incarnation held is still its own, so this is what it could have done itself.
-// - The saved writes are those of the life that the record names. They are cleared before it names
-//   another, and it names another or none before the replay begins.
+// Invariant: the record names another life, or none, before the replay begins.
 #pragma once
 
-#include "base/semaphore.h"
 #include "cluster/heartbeat.h"
 #include "cluster/lineage.h"
-#include "device/saved_writes.h"
+#include "device/lasting_memory.h"
 
 namespace atsfs {
-
-// Which files lost any of the saved writes of `victim`, a life that a peer took over.
-using FindLosses = std::function<Task<Result<std::vector<FileIndex>>>(
-    Incarnation victim, std::span<const Piece> saved)>;
 
 class Succession {
  public:
@@ -34,43 +22,38 @@ class Succession {
   // Before joining, which may reuse the predecessor's slot.
   Task<Status> read_record(const HostIdentity& identity);
   // As the recoverer of a drained `victim`, which only this host's own lives have been recovering.
-  // It fails only if this host is fenced.
-  Task<Status> inherit(Incarnation victim);
+  void inherit(Incarnation victim);
   // In a host slot, before its first write. What has not been inherited by now is given up.
-  Task<> begin(const FindLosses& find_losses);
+  void begin();
   void note_own_slot();  // after each change to it
-  // Every write is flushed, and the slot is about to be left.
+  // Every write has ended, and the slot is about to be left.
   Task<> note_clean_exit();
 
-  bool owes_writes() const { return owes_writes_; }
+  bool may_yet_inherit() const { return may_yet_inherit_; }
   Lineage lineage() const { return record_.lineage; }
-  const Losses& losses() const { return record_.losses; }
+  // A life since then could not tell whether the LUN had gone back.
+  bool may_have_lost_writes(Lineage since) const { return since.breaks < record_.doubted_before; }
 
  private:
   struct RestartRecord {
     uint64_t place = 0;  // a hash of the machine, the host's name, the LUN and the volume
     Lineage lineage;
-    Losses losses;
+    uint64_t doubted_before = 0;  // in breaks
     // With no key it names no life, and there is nothing to inherit.
     uint64_t key = 0, slot = 0, number = 0;
     uint64_t version = 0, beats = 0;  // of that slot
-    int64_t farewell = 0;             // the time in its farewell, once it has flushed for good
+    int64_t farewell = 0;  // the time in its farewell, once it has written for the last time
 
     Incarnation life() const { return {{uint16_t(slot)}, uint32_t(number)}; }
   };
   struct Memory {
     LastingMemory& whole;
     Lasting<RestartRecord> record;
-    SavedWrites writes;
   };
 
   bool is_another_history(const Claim<SlotRecord>& slot) const;
-  Task<Status> send_saved_writes();
-  Task<Status> send(Piece piece);
   void begin_history();
-  Task<> give_up_writes(const FindLosses& find_losses);
-  // With no list, any file may have lost writes.
-  void break_lineage(std::string_view why, const std::vector<FileIndex>* lost = nullptr);
+  void break_lineage(bool is_in_doubt);
   bool names_self() const;
   void name_self();
   void store(const RestartRecord& next);
@@ -80,8 +63,7 @@ class Succession {
   std::optional<Memory> memory_;
   HostIdentity identity_;
   RestartRecord record_;
-  bool owes_writes_ = false;  // the record names an earlier life, whose writes have yet to be sent
-  Semaphore settling_{session_.runtime()};
+  bool may_yet_inherit_ = false;  // the record names an earlier life, which did not leave in order
 };
 
 }  // namespace atsfs

@@ -187,7 +187,10 @@ bool outlasts_the_loss_of_all_paths(uint64_t next_isid, Effect place = Effect::h
   rig.plug_in({1, next_isid});
   const bool has_gone_on = *write && **write && rig.write(host, 5, 2);
   rig.release_commands();
-  return has_gone_on && rig.on_medium(5) == 2 && rig.keys() == 1;
+  const bool has_first_key =
+      rig.keys() == 1 && uint8_t(rig.array.reservations().registrations[0].key) == 0;
+  return has_gone_on && rig.on_medium(5) == 2 && rig.keys() == 1 &&
+         (has_first_key || next_isid != 1);
 }
 
 TEST(RemovedPath, ItsWriteIsEndedFromANewNexus) {
@@ -252,24 +255,53 @@ struct PathOfTheKernel final : san::InProcessPath {
   bool has_logged_in_unseen = false;
 };
 
-TEST(KernelPath, SendsNoUnflushedWriteToALunThatHasGoneBackUnseen) {
-  expect_guarded("resend_looks_for_a_rollback", [] {
-    bool has_gone_back = false;
-    OneName rig;
-    auto path = std::make_unique<PathOfTheKernel>(rig.world, rig.array,
-                                                  san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 1});
-    bool& has_logged_in_unseen = path->has_logged_in_unseen;
-    Sessions sessions;
-    sessions.paths.push_back(std::move(path));
-    Device& host = **rig.mount(std::move(sessions));
-    host.set_rollback_mark({{1}, [&](const SectorBytes&) { return has_gone_back; }});
-    EXPECT_TRUE(rig.world.run(rig.fill(host, {{5}, 1}, 1)));
-    rig.array.inject({.effect = Effect::hold_in_fabric, .scope = {"alpha", 1, {Operation::write}}});
-    has_gone_back = has_logged_in_unseen = true;
-    rig.start(rig.first_byte(host, 0));
-    rig.world.run_for(1s);
-    return rig.array.held().empty();
-  });
+TEST(KernelPath, SendsNoOldWriteToALunThatHasGoneBackUnseen) {
+  bool has_gone_back = false;
+  OneName rig;
+  auto path = std::make_unique<PathOfTheKernel>(rig.world, rig.array,
+                                                san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 1});
+  bool& has_logged_in_unseen = path->has_logged_in_unseen;
+  Sessions sessions;
+  sessions.paths.push_back(std::move(path));
+  Device& host = **rig.mount(std::move(sessions));
+  host.set_rollback_mark({{1}, [&](const SectorBytes&) { return has_gone_back; }});
+  EXPECT_TRUE(rig.world.run(rig.fill(host, {{5}, 1}, 1)));
+  rig.array.inject({.effect = Effect::hold_in_fabric, .scope = {"alpha", 1, {Operation::write}}});
+  has_gone_back = has_logged_in_unseen = true;
+  rig.start(rig.first_byte(host, 0));
+  rig.world.run_for(1s);
+  EXPECT_TRUE(rig.array.held().empty());
+}
+
+// News is ceaseless where the kernel counts a busy array's refusals.
+bool zeroes_despite_a_missed_notice(bool is_ceaseless) {
+  OneName rig;
+  auto path = std::make_unique<PathOfTheKernel>(rig.world, rig.array,
+                                                san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 1});
+  bool& has_news = path->has_logged_in_unseen;
+  Sessions sessions;
+  sessions.paths.push_back(std::move(path));
+  Device& host = **rig.mount(std::move(sessions));
+  EXPECT_TRUE(rig.write(host, 5, 1));
+  rig.array.inject(
+      {.effect = Effect::slow, .scope = {.operations = {Operation::flush}}, .delay = 100ms});
+  const Extent extent{{5}, 1};
+  const auto zeroed = rig.start(host.zero({&extent, 1}, Lane::data));
+  rig.array.drop_cache();
+  for (int step = 0; step < 100 && !*zeroed; ++step) {
+    has_news |= step == 0 || is_ceaseless;
+    rig.world.run_for(10ms);
+  }
+  rig.array.drop_cache();
+  return *zeroed && **zeroed && rig.on_medium(5) == 0;
+}
+
+TEST(KernelPath, NoFlushCoversAChangeAcrossANoticeThatWentElsewhere) {
+  expect_guarded("missed_notice_disturbs", [] { return zeroes_despite_a_missed_notice(false); });
+}
+
+TEST(KernelPath, CeaselessNewsHoldsUpNoChange) {
+  EXPECT_TRUE(zeroes_despite_a_missed_notice(true));
 }
 
 const san::Options by_port{.reservations = Reservations::by_port};

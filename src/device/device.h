@@ -6,10 +6,10 @@
 //   the old copy is known to be dead. The one exception is Code::fenced.
 // - Code::fenced is final. The key was preempted, the reservation is gone, or abandon() was
 //   called. Every waiting and later call fails with it, and nothing more is sent.
-// - flush() never vouches for a write that the array's cache may have lost: such writes are sent
-//   again first, and no read overtakes them.
+// - A change that has succeeded is durable. None is sent again once its call has returned.
 // - Before a path is used, every command of an earlier Device with the same path identity is dead.
-// - Any other failure (io, no_space) leaves the sectors concerned old, new or torn.
+// - Any other failure (io, no_space) leaves the sectors concerned old, new or torn, and
+//   perhaps only in the array's cache.
 #pragma once
 
 #include <functional>
@@ -52,9 +52,6 @@ struct Route {
   Lane lane;
   ThreadId via;  // whose session should carry it, if that is up
 };
-
-// Whose data a write is. It means nothing to a Device, and is saved with the write. 0 is nobody's.
-using Label = Number<struct LabelTag, uint32_t>;
 
 struct Extent {
   Sector first;
@@ -117,7 +114,6 @@ inline Error recalled() { return {Code::recalled, "the array did not answer one 
 inline bool was_recalled(const Status& status) { return failed_with(status, Code::recalled); }
 
 class Path;
-class SavedWrites;
 
 // A reset disturbs every host, so this is asked just before one is sent, after any wait for
 // another. If it says no, the call fails. It may use the device. An empty one says yes.
@@ -133,21 +129,17 @@ class Device {
   virtual Status add_path(std::unique_ptr<Path> path) = 0;
   virtual Task<Status> refresh_info() = 0;  // after the LUN was enlarged
 
-  // Whole sectors, any number of them, at any alignment in memory. A change to whole 4 KiB is sent,
-  // and sent again, in commands for whole 4 KiB, unless a later change has covered part of one.
+  // Whole sectors, any number of them, at any alignment in memory. A change to whole 4 KiB is sent
+  // in commands for whole 4 KiB.
   virtual Task<Status> read(Sector first, Buffers into, Route route) = 0;
-  virtual Task<Status> write(Sector first, Buffers from, Route route, Label label = {}) = 0;
+  virtual Task<Status> write(Sector first, Buffers from, Route route) = 0;
   // Like a write of zeros, by the cheapest means that this LUN can be trusted with.
-  virtual Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {}) = 0;
+  virtual Task<Status> zero(std::span<const Extent> extents, Lane lane) = 0;
   // Tells a thin array that it may take the space back. The sectors may then hold anything.
   virtual Task<Status> unmap(std::span<const Extent> extents, Lane lane) = 0;
-  // Makes durable every write and zero that had returned, on any host, before this call.
+  // Makes durable whatever a read would now find: what a failed change has left, or a host that has
+  // died in the middle of one, or an older version, which answered from the array's cache.
   virtual Task<Status> flush(Lane lane) = 0;
-  // From now on a failed flush is noted in `saved`. Once that is saving, a write or zero outside
-  // the recovery lane, when it returns, is durable or in it. None stays there once a flush that
-  // covers it has returned. A labelled one that a fence cuts off is saved too, as in doubt, if it
-  // may have landed on another that is there.
-  virtual void save_writes_in(SavedWrites& saved) = 0;
 
   // True if it won, and then durably. False does not prove that it lost: an earlier copy whose
   // reply went missing may have won. claim/ settles that.
@@ -198,11 +190,6 @@ class Device {
   // then sent again as ever, but for those now in the recovery lane: once no copy of them is left,
   // they fail with Code::recalled.
   virtual void recall(Duration age) = 0;
-  // Unflushed writes are being sent again, and flushes wait here for them.
-  virtual bool is_resending() const { return false; }
-  // Once this returns, no write that the recovery lane has made is sent again, or is on its way. No
-  // flush vouches for them any more.
-  virtual Task<Status> forget_recovery_writes() { co_return ok(); }
 
   // For timed fencing. After `time`, and until a call names a later one, nothing that changes the
   // LUN is sent outside the control lane, for the first time or again.

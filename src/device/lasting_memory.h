@@ -15,15 +15,11 @@ namespace atsfs {
 
 class LastingMemory {
  public:
-  static constexpr uint64_t always_backed_bytes = 4096;
+  static constexpr uint64_t size = 4096;
 
   virtual ~LastingMemory() = default;
 
   virtual std::span<uint8_t> bytes() = 0;  // aligned as by malloc; they may hold anything
-  // Nothing may touch the bytes before `end` until this has succeeded.
-  virtual bool back(uint64_t end) = 0;
-  // Gives back all but the first always_backed_bytes.
-  virtual void shrink() = 0;
   // After each change, and before anything relies on it. Should somebody put back a copy from
   // before this call, the next process finds the memory blank.
   virtual void note_change() {}

@@ -58,14 +58,14 @@ TEST(OddAnswers, ASenseMayBeCutShort) { EXPECT_TRUE(works_despite(Effect::cut_se
 TEST(OddAnswers, AnAbortedCommandMayHaveRun) { EXPECT_TRUE(works_despite(Effect::abort_late)); }
 TEST(OddAnswers, NotReadyIsWaitedOut) { EXPECT_TRUE(works_despite(Effect::not_ready)); }
 
-TEST(OddAnswers, ADeferredErrorGetsUnflushedWritesSentAgain) {
-  DeviceRig rig;
+TEST(OddAnswers, ADeferredErrorGetsAWriteThatAwaitsItsFlushSentAgain) {
+  DeviceRig rig({.force_unit_access = false});
   Device& device = rig.join("alpha", alpha_key);
+  rig.array.inject({.effect = Effect::deferred_error,
+                    .scope = {.operations = {san::Operation::flush}},
+                    .count = 1});
   ASSERT_TRUE(rig.write(device, 5, 1));
-  rig.array.poke({5}, SectorBytes{});
-  rig.array.inject({.effect = Effect::deferred_error, .count = 1});
-  ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
-  EXPECT_EQ(rig.on_medium(5), 1);
+  EXPECT_EQ(rig.count("alpha", san::Operation::write), 2);
 }
 
 TEST(OddAnswers, NotReadyWithoutItsReasonIsWaitedOut) {
@@ -133,7 +133,7 @@ TEST(Reconfiguring, ACacheThatIsSwitchedOnAsAPathComesUpIsFlushed) {
     EXPECT_TRUE(rig.write(device, 5, 1));
     EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
     rig.array.power_cut(lose_everything);
-    return rig.on_medium(5) == 1;
+    return rig.on_medium(5) == 1 && device.info().volatile_cache;
   });
 }
 
@@ -150,26 +150,26 @@ TEST(Reconfiguring, ACacheThatIsSwitchedOnInSilenceIsFoundWithinASecond) {
   });
 }
 
-TEST(Reconfiguring, AFailedFlushOfANewCacheIsFinalAfterAGuestsCompareAndWrite) {
-  expect_guarded("patch_counts_as_unlogged", [] {
-    DeviceRig rig({.volatile_cache = false});
-    Device& device = rig.join("alpha", alpha_key);
-    const SectorBytes before{}, after{1};
-    EXPECT_EQ(rig.world.run(device.compare_and_write({5}, before, after, Lane::data)), true);
-    rig.array.reconfigure(cache_on(true));
-    SectorBytes any;
-    const iovec piece = as_iovec(any);
-    EXPECT_TRUE(rig.world.run(device.read({5}, {&piece, 1}, Lane::data)));  // for the notice
-    rig.world.run_for(10ms);
-    rig.array.inject({Effect::medium_error, {.operations = {san::Operation::flush}}, {}, 1});
-    return failed_with(rig.world.run(device.flush(Lane::data)), Code::fenced);
-  });
+TEST(Reconfiguring, AFailedFlushOfANewCacheTakesNoCompareAndWriteWithIt) {
+  DeviceRig rig({.volatile_cache = false});
+  Device& device = rig.join("alpha", alpha_key);
+  const SectorBytes before{}, after{1};
+  rig.array.reconfigure(cache_on(false));
+  EXPECT_EQ(rig.world.run(device.compare_and_write({5}, before, after, Lane::data)), true);
+  rig.world.run_for(1010ms);
+  rig.array.inject({Effect::medium_error, {.operations = {san::Operation::flush}}, {}, 1});
+  EXPECT_FALSE(rig.world.run(device.flush(Lane::data)));
+  rig.array.drop_cache();
+  EXPECT_EQ(rig.on_medium(5), 1);
 }
 
-// A port that has no page on its cache.
+bool asks_for_a_mode(const Command& command) { return command.cdb[0] == 0x5A; }
+
+// A port that rejects some commands. By default it has no page on its cache.
 class TersePath final : public Path {
  public:
-  TersePath(DeviceRig& rig, san::Nexus nexus) : path_(rig.world, rig.array, std::move(nexus)) {}
+  TersePath(DeviceRig& rig, san::Nexus nexus, bool (*rejects)(const Command&) = asks_for_a_mode)
+      : path_(rig.world, rig.array, std::move(nexus)), rejects_(rejects) {}
 
   std::string name() const override { return path_.name(); }
   Task<Status> connect() override { return path_.connect(); }
@@ -177,35 +177,61 @@ class TersePath final : public Path {
   bool is_connected() const override { return path_.is_connected(); }
   Task<Reply> reset_unit() override { return path_.reset_unit(); }
   Task<Reply> execute(const Command& command) override {
-    constexpr uint8_t mode_sense = 0x5A;
-    if (command.cdb[0] != mode_sense) co_return co_await path_.execute(command);
+    if (!rejects_(command)) co_return co_await path_.execute(command);
     co_return Reply{Outcome::check_condition, {.key = 0x5, .code = 0x2400}};
   }
 
  private:
   san::InProcessPath path_;
+  bool (*const rejects_)(const Command&);
 };
 
-TEST(Reconfiguring, ACacheThatWasOnlySupposedLeavesNothingToSendAgain) {
-  expect_guarded("supposed_cache_is_kept", [] {
-    DeviceRig rig({.volatile_cache = false});
-    rig.cut_off("alpha", 2);
-    std::vector<std::unique_ptr<Path>> paths;
-    paths.push_back(std::make_unique<TersePath>(rig, san::Nexus{"iqn:alpha:1", 1, 1}));
-    paths.push_back(std::make_unique<san::InProcessPath>(rig.world, rig.array,
-                                                         san::Nexus{"iqn:alpha:2", 2, 2}));
-    const auto device = rig.world.run(open_paths(rig.world, std::move(paths))).value();
-    EXPECT_TRUE(rig.write(*device, 5, 1));
-    rig.release_everything();  // the second port says that the cache is off
-    EXPECT_EQ(rig.usable_paths(*device), 2u);
-    EXPECT_TRUE(rig.world.run(device->flush(Lane::data)));
+bool writes_durably_although(san::Options options, bool (*rejects)(const Command&)) {
+  DeviceRig rig(options);
+  std::vector<std::unique_ptr<Path>> paths;
+  paths.push_back(std::make_unique<TersePath>(rig, san::Nexus{"iqn:alpha:1", 1, 1}, rejects));
+  const auto device = rig.world.run(open_paths(rig.world, std::move(paths))).value();
+  const Status written = rig.write(*device, 5, 1);
+  rig.world.run(device->close());
+  rig.array.drop_cache();
+  return written && rig.on_medium(5) == 1;
+}
 
-    EXPECT_TRUE(rig.write(rig.open("beta"), 5, 2));
-    rig.array.drop_connections({"alpha"});
-    rig.world.run_for(5s);
-    rig.world.run(device->close());
-    return rig.on_medium(5) == 2;
+TEST(Reconfiguring, AnArrayMayCeaseToTakeFua) {
+  expect_guarded("rejected_fua_is_done_without", [] {
+    return writes_durably_although({}, [](const Command& command) {
+      return command.cdb[0] == 0x8A && (command.cdb[1] & 0x08);
+    });
   });
+}
+
+TEST(OddAnswers, OnlyAnArrayWithNoCacheMayKnowNoFlush) {
+  auto writes = [](bool has_cache) {
+    return writes_durably_although({.volatile_cache = has_cache, .force_unit_access = false},
+                                   [](const Command& command) { return command.cdb[0] == 0x35; });
+  };
+  expect_guarded("flush_may_be_unknown_without_a_cache", [&] { return writes(false); });
+  EXPECT_FALSE(writes(true));
+}
+
+TEST(Reconfiguring, ACacheThatWasOnlySupposedLeavesNothingToSendAgain) {
+  DeviceRig rig({.volatile_cache = false});
+  rig.cut_off("alpha", 2);
+  std::vector<std::unique_ptr<Path>> paths;
+  paths.push_back(std::make_unique<TersePath>(rig, san::Nexus{"iqn:alpha:1", 1, 1}));
+  paths.push_back(
+      std::make_unique<san::InProcessPath>(rig.world, rig.array, san::Nexus{"iqn:alpha:2", 2, 2}));
+  const auto device = rig.world.run(open_paths(rig.world, std::move(paths))).value();
+  EXPECT_TRUE(rig.write(*device, 5, 1));
+  rig.release_everything();  // the second port says that the cache is off
+  EXPECT_EQ(rig.usable_paths(*device), 2u);
+  EXPECT_TRUE(rig.world.run(device->flush(Lane::data)));
+
+  EXPECT_TRUE(rig.write(rig.open("beta"), 5, 2));
+  rig.array.drop_connections({"alpha"});
+  rig.world.run_for(5s);
+  rig.world.run(device->close());
+  EXPECT_TRUE(rig.on_medium(5) == 2);
 }
 
 TEST(Reconfiguring, AskingForTheCacheModeKeepsTheNewSize) {
@@ -217,7 +243,7 @@ TEST(Reconfiguring, AskingForTheCacheModeKeepsTheNewSize) {
   EXPECT_EQ(device.info().sectors, 2 * GiB / sector_bytes);
 }
 
-TEST(Reconfiguring, ALowerLimitSplitsNewWritesAndResentOnes) {
+TEST(Reconfiguring, ALowerLimitSplitsWrites) {
   for (bool notice : {true, false}) {
     DeviceRig rig;
     Device& device = rig.join("alpha", alpha_key);

@@ -25,8 +25,6 @@ struct KeyOwners {
 struct DeviceOptions {
   // How long a path may hold commands without answering any, while another path could take them.
   Duration failover_after = 4s;
-  // On a LUN with a volatile cache, the most unflushed data to keep for sending again.
-  uint64_t unflushed_limit_bytes = 32 * MiB;
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
   // The array gives one registration to several of a host's paths. See paths/shared_keys.h.

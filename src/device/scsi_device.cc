@@ -36,11 +36,10 @@ ScsiDevice::ScsiDevice(Runtime& runtime, Sessions sessions, DeviceOptions option
                 {runtime, {16, 4 * MiB}}}},
       paths_(runtime, std::move(sessions), lun_, options,
              [this] {
-               size_budgets();  // a path that comes up disturbs, and it may be a new one
-               note_disturbance();
+               size_budgets();  // the path may be a new one
+               review_loans();
              }),
       options_(options),
-      caught_up_(runtime),
       tasks_(runtime) {
   while (worker_budgets_.size() < paths_.workers()) {
     worker_budgets_.emplace_back(runtime, Load{72, 16 * MiB});
@@ -97,27 +96,18 @@ Budget& ScsiDevice::budget_of(Route route) {
   return budgets_[size_t(route.lane == Lane::recovery ? Lane::metadata : route.lane)];
 }
 
-Task<Result<Reply>> ScsiDevice::run(const Command& command, std::optional<Route> route,
-                                    Order order) {
-  if (!route) co_return co_await paths_.send(command, Lane::data);
-  Budget& budget = budget_of(*route);
+Task<Result<Reply>> ScsiDevice::run(const Command& command, Route route) {
+  Budget& budget = budget_of(route);
   uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
   const uint64_t recalls = paths_.recalls();
   if (!budget.try_take(bytes)) co_await budget.take(bytes);
-  for (;;) {
-    while (resending_ && order != Order::any) co_await caught_up_.wait();
-    uint64_t disturbances = disturbances_;
-    if (paths_.is_recalled(route->lane, recalls)) {
-      budget.give_back(bytes);
-      co_return fail(recalled());
-    }
-    Result<Reply> reply = co_await paths_.send(command, *route);
-    if (!reply || disturbances == disturbances_ || order == Order::any) {
-      budget.give_back(bytes);
-      co_return reply;
-    }
-    reached("command_straddled_disturbance");
+  if (paths_.is_recalled(route.lane, recalls)) {
+    budget.give_back(bytes);
+    co_return fail(recalled());
   }
+  Result<Reply> reply = co_await paths_.send(command, route);
+  budget.give_back(bytes);
+  co_return reply;
 }
 
 bool ScsiDevice::fits_one_command(Buffers buffers) const {
@@ -138,33 +128,33 @@ Task<Status> ScsiDevice::read(Sector first, Buffers into, Route route) {
   return transfer_in_parts(Direction::read, first, into, route);
 }
 
-Task<Status> ScsiDevice::write(Sector first, Buffers from, Route route, Label label) {
-  if (fits_one_command(from)) return write_once(first, from, route, label);
-  return transfer_in_parts(Direction::write, first, from, route, label);
+Task<Status> ScsiDevice::write(Sector first, Buffers from, Route route) {
+  if (fits_one_command(from)) return write_once(first, from, route);
+  return transfer_in_parts(Direction::write, first, from, route);
 }
 
 Task<Status> ScsiDevice::transfer_in_parts(Direction direction, Sector first, Buffers buffers,
-                                           Route route, Label label) {
+                                           Route route) {
   uint64_t bytes = total_bytes(buffers), most = lun_.traits().max_transfer_sectors * sector_bytes;
   TaskGroup parts(runtime_);
   for (uint64_t done = 0; done < bytes; done += most) {
     co_await parts.wait_until_fewer_than(max_commands_per_request);
     parts.spawn(transfer_part(direction, first + done / sector_bytes,
-                              slice(buffers, done, std::min(most, bytes - done)), route, label));
+                              slice(buffers, done, std::min(most, bytes - done)), route));
   }
   CO_TRY(co_await parts.join());
   co_return paths_.check_not_ended();
 }
 
 Task<Status> ScsiDevice::transfer_part(Direction direction, Sector first, std::vector<iovec> part,
-                                       Route route, Label label) {
+                                       Route route) {
   // More pieces than one system call takes go through a single buffer.
   Bytes joined(part.size() > IOV_MAX ? total_bytes(part) : 0);
   iovec whole = as_iovec(joined);
   Buffers buffers = joined.empty() ? Buffers(part) : Buffers(&whole, 1);
   if (direction == Direction::write) {
     if (!joined.empty()) gather(part, joined);
-    co_return co_await write_once(first, buffers, route, label);
+    co_return co_await write_once(first, buffers, route);
   }
   CO_TRY(co_await read_once(first, buffers, route));
   if (!joined.empty()) scatter(joined, part);
@@ -172,58 +162,43 @@ Task<Status> ScsiDevice::transfer_part(Direction direction, Sector first, std::v
 }
 
 Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Route route) {
-  bool may_overtake =
-      route.lane == Lane::control && !unflushed_.touches({first, total_bytes(into) / sector_bytes});
-  const bool must_wait = !may_overtake && guard("reads_wait_for_resent_writes");
-  const Order order = must_wait ? Order::after_resent_writes : Order::any;
   for (;;) {
-    uint64_t disturbances = disturbances_;
-    CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), route, order));
-    if (is_too_long(reply, into)) co_return co_await read(first, into, route);
-    CO_TRY(scsi::to_status(reply, "read from the LUN"));
     // Without FUA a peer's claim shows before it is durable, and a slot that has been believed
     // must never go back.
-    bool may_go_back = info().volatile_cache && !lun_.traits().force_unit_access;
-    if (route.lane != Lane::control || !may_go_back) co_return ok();
-    CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), route, Order::any));
-    CO_TRY(judge_flush(reply));
-    if (disturbances == disturbances_) co_return ok();
+    const bool may_go_back =
+        route.lane == Lane::control && info().volatile_cache && !lun_.traits().force_unit_access;
+    const Disturbances before = may_go_back ? paths_.links().disturbances() : Disturbances{};
+    CO_ASSIGN(Reply reply, co_await run(scsi::read(first, into), route));
+    if (is_too_long(reply, into)) co_return co_await read(first, into, route);
+    CO_TRY(scsi::to_status(reply, "read from the LUN"));
+    if (!may_go_back) co_return ok();
+    CO_TRY(co_await send_flush(route));
+    if (paths_.links().disturbances() == before) co_return ok();
   }
 }
 
-Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Route route, Label label) {
+Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Route route) {
   const Extent extent{first, total_bytes(from) / sector_bytes};
-  if (log_is_full()) CO_TRY(co_await make_room_in_log(route.lane));
-  Result<Reply> answer = co_await run(scsi::write(first, from), route, Order::after_resent_writes);
-  if (failed_with(answer, Code::fenced)) unflushed_.note_doubt(extent, from, label);
-  CO_ASSIGN(Reply reply, std::move(answer));
-  if (is_too_long(reply, from)) co_return co_await write(first, from, route, label);
-  CO_TRY(scsi::to_status(reply, "write to the LUN"));
-  if (!log(extent, from, route.lane, label)) CO_TRY(co_await flush(route.lane));
-  co_return ok();
+  CO_ASSIGN(Reply reply, co_await run_durably(scsi::write(first, from), route, extent, from));
+  if (is_too_long(reply, from)) co_return co_await write(first, from, route);
+  co_return scsi::to_status(reply, "write to the LUN");
 }
 
-Task<Status> ScsiDevice::zero(std::span<const Extent> extents, Lane lane, Label label) {
-  return zero_extents(extents, lane, label);
-}
-
-Task<Status> ScsiDevice::zero_extents(std::span<const Extent> extents, std::optional<Lane> lane,
-                                      Label label) {
+Task<Status> ScsiDevice::zero(std::span<const Extent> extents, Lane lane) {
   TaskGroup steps(runtime_);
   for (Extent extent : plan_zeroing(extents, lun_.traits())) {
     co_await steps.wait_until_fewer_than(max_commands_per_request);
-    steps.spawn(zero_once(extent, lane, label));
+    steps.spawn(zero_once(extent, lane));
   }
   CO_TRY(co_await steps.join());
   co_return paths_.check_not_ended();
 }
 
-Task<Status> ScsiDevice::zero_once(Extent extent, std::optional<Lane> lane, Label label) {
+Task<Status> ScsiDevice::zero_once(Extent extent, Lane lane) {
   static const Bytes zeros(MiB);
-  if (lane && log_is_full()) CO_TRY(co_await make_room_in_log(*lane));
   // The limits may have fallen since the plan was made.
   if (plan_zeroing({&extent, 1}, lun_.traits()).size() > 1) {
-    co_return co_await zero_extents({&extent, 1}, lane, label);
+    co_return co_await zero({&extent, 1}, lane);
   }
 
   const Zeroing means = lun_.traits().zeroing;
@@ -234,53 +209,32 @@ Task<Status> ScsiDevice::zero_once(Extent extent, std::optional<Lane> lane, Labe
     piece = as_iovec(std::span(zeros).first(extent.sectors * sector_bytes));
     command = scsi::write(extent.first, {&piece, 1});
   }
-  Result<Reply> answer = co_await run(command, lane, Order::after_resent_writes);
-  if (failed_with(answer, Code::fenced)) unflushed_.note_doubt(extent, {}, label);
-  CO_ASSIGN(Reply reply, std::move(answer));
+  CO_ASSIGN(Reply reply, co_await run_durably(command, lane, extent, {}));
   if (scsi::is_unsupported(reply) && lun_.lower_after_zeroing(means, extent.sectors)) {
     reached("write_same_rejected");
-    co_return co_await zero_once(extent, lane, label);  // all of it, for any part may be undone
+    co_return co_await zero_once(extent, lane);  // all of it, for any part may be undone
   }
-  CO_TRY(scsi::to_status(reply, "zero part of the LUN"));
-  if (lane && !log(extent, {}, *lane, label)) CO_TRY(co_await flush(*lane));
-  co_return ok();
+  co_return scsi::to_status(reply, "zero part of the LUN");
 }
 
-// It promises nothing, so there is nothing to send again after a loss of the cache.
+// It promises no content, so there is nothing to look for after a disturbance.
 Task<Status> ScsiDevice::unmap(std::span<const Extent> extents, Lane lane) {
   for (const std::vector<Extent>& list : plan_unmapping(extents, lun_.traits())) {
-    CO_ASSIGN(Reply reply, co_await run(scsi::unmap(list), lane, Order::after_resent_writes));
+    CO_ASSIGN(Reply reply, co_await run(scsi::unmap(list), lane));
     CO_TRY(scsi::to_status(reply, "give space back to the array"));
+    CO_TRY(co_await flush_a_change(lane));
   }
   co_return paths_.check_not_ended();
 }
 
 Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorBytes& expected,
                                                  const SectorBytes& desired, Lane lane) {
-  // Otherwise a plain write to this sector could be sent again, over the result.
-  const bool may_be_overwritten =
-      unflushed_.touches({sector, 1}) && guard("claim_flushes_plain_write");
-  if (may_be_overwritten) CO_TRY(co_await flush(lane));
-  for (;;) {
-    bool forced = info().volatile_cache && lun_.traits().force_unit_access;
-    uint64_t disturbances = disturbances_;
-    CO_ASSIGN(Reply reply, co_await run(scsi::compare_and_write(sector, expected, desired, forced),
-                                        lane, Order::any));
-    bool won = !scsi::is_miscompare(reply);
-    if (won) CO_TRY(scsi::to_status(reply, "compare and write"));
-    // A guest's data, which a cache that we have yet to hear of may hold.
-    if (lane == Lane::data && !info().volatile_cache && guard("patch_counts_as_unlogged")) {
-      ++unlogged_;
-    }
-    const bool needs_flush =
-        !forced && info().volatile_cache && guard("claim_without_fua_is_flushed");
-    if (!needs_flush) co_return won;
-
-    // After a miscompare too, since an earlier copy may have won.
-    CO_ASSIGN(reply, co_await run(scsi::synchronize_cache(), lane, Order::any));
-    CO_TRY(judge_flush(reply));
-    if (disturbances == disturbances_) co_return won;
-  }
+  const auto command = scsi::compare_and_write(sector, expected, desired, false);
+  const iovec content = as_iovec(desired);
+  CO_ASSIGN(Reply reply, co_await run_durably(command, lane, {sector, 1}, {&content, 1}));
+  if (scsi::is_miscompare(reply)) co_return false;
+  CO_TRY(scsi::to_status(reply, "compare and write"));
+  co_return true;
 }
 
 }  // namespace atsfs

@@ -1,12 +1,10 @@
-// The Device over a PathSet: it cuts requests into commands, keeps the lanes apart, and hides the
-// loss of the array's cache.
+// The Device over a PathSet: it cuts requests into commands, keeps the lanes apart, and writes
+// through the array's cache. See journal/write-through.md.
 //
-// Invariants:
-// - A read, write or flush counts only if nothing disturbed the array between its sending and its
-//   reply. Otherwise it is sent again, after the unflushed writes have been.
-// - So the log of unflushed writes does not change while they are being sent again.
-// - Workers have their sessions on loan except during a resend, and write only while the log is
-//   empty.
+// Invariants, which hold whatever the array says of its cache:
+// - A change counts only if it carried FUA, or if a flush has followed it and covered it.
+// - A flush has covered it if nothing disturbed the array between the two, or else if a read then
+//   finds it. Otherwise it is sent again.
 #pragma once
 
 #include <array>
@@ -15,7 +13,6 @@
 #include "base/budget.h"
 #include "device/paths/path_set.h"
 #include "device/paths/reservations.h"
-#include "device/unflushed_log.h"
 #include "device/zeroing.h"
 
 namespace atsfs {
@@ -31,11 +28,10 @@ class ScsiDevice final : public Device {
   Task<Status> refresh_info() override;
 
   Task<Status> read(Sector first, Buffers into, Route route) override;
-  Task<Status> write(Sector first, Buffers from, Route route, Label label = {}) override;
-  Task<Status> zero(std::span<const Extent> extents, Lane lane, Label label = {}) override;
+  Task<Status> write(Sector first, Buffers from, Route route) override;
+  Task<Status> zero(std::span<const Extent> extents, Lane lane) override;
   Task<Status> unmap(std::span<const Extent> extents, Lane lane) override;
   Task<Status> flush(Lane lane) override;
-  void save_writes_in(SavedWrites& saved) override { unflushed_.save_in(saved); }
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane lane) override;
 
@@ -65,8 +61,6 @@ class ScsiDevice final : public Device {
     lun_.set_rollback_mark(std::move(rollback_mark));
   }
   void recall(Duration age) override { paths_.recall(age); }
-  bool is_resending() const override { return resending_; }
-  Task<Status> forget_recovery_writes() override;
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
   Channel& channel(ThreadId worker) override { return paths_.channel(worker); }
@@ -76,39 +70,28 @@ class ScsiDevice final : public Device {
 
  private:
   enum class Direction { read, write };
-  enum class Order { after_resent_writes, any };
 
   bool fits_one_command(Buffers buffers) const;
   bool is_too_long(const Reply& reply, Buffers buffers);
-  Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Route route,
-                                 Label label = {});
+  Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Route route);
   Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part,
-                             Route route, Label label);
+                             Route route);
   Task<Status> read_once(Sector first, Buffers into, Route route);
-  Task<Status> write_once(Sector first, Buffers from, Route route, Label label);
-  // With no lane, these are part of a resend: they wait for nothing and are not logged.
-  Task<Status> zero_extents(std::span<const Extent> extents, std::optional<Lane> lane,
-                            Label label = {});
-  Task<Status> zero_once(Extent extent, std::optional<Lane> lane, Label label);
-  Task<Result<Reply>> run(const Command& command, std::optional<Route> route, Order order);
+  Task<Status> write_once(Sector first, Buffers from, Route route);
+  Task<Status> zero_once(Extent extent, Lane lane);
+  Task<Result<Reply>> run(const Command& command, Route route);
   Budget& budget_of(Route route);
   void size_budgets();
 
   // scsi_device_cache.cc
-  // False if only a flush can keep it.
-  bool log(Extent extent, Buffers data, Lane lane, Label label);
+  // It leaves `content` in `extent`, or zeros if that is empty.
+  Task<Result<Reply>> run_durably(Command change, Route route, Extent extent, Buffers content);
+  Task<bool> is_on_lun(Extent extent, Buffers content, Lane lane);
+  Task<Status> send_flush(Route route);
+  Task<Status> flush_a_change(Route route);
   Task<> watch_for_a_cache();
-  Status judge_flush(const Reply& reply);
-  void note_disturbance();
   Task<> keep_lending();
   void review_loans();
-  Task<> resend_unflushed();
-  Task<Status> resend_all();
-  Task<Status> resend(Piece piece);
-  bool log_is_full() const { return unflushed_.memory_bytes() >= options_.unflushed_limit_bytes; }
-  Task<Status> make_room_in_log(Lane lane);
-  void flush_early_if_due();
-  Task<> flush_early();
 
   Runtime& runtime_;
   std::array<Budget, 4> budgets_;  // by lane, so that none waits here behind another
@@ -117,13 +100,7 @@ class ScsiDevice final : public Device {
   PathSet paths_;
 
   const DeviceOptions options_;
-  UnflushedLog unflushed_;
-  // Writes that were acknowledged while we knew of no cache, and how many a flush has covered.
-  uint64_t unlogged_ = 0, unlogged_and_flushed_ = 0;
-  uint64_t disturbances_ = 0;
-  bool workers_may_write_ = false;
-  bool resending_ = false, flushing_early_ = false;
-  Signal caught_up_, abandoned_{runtime_};
+  Signal abandoned_{runtime_};
   TaskGroup tasks_;
 };
 

@@ -1,4 +1,4 @@
-// How a ScsiDevice keeps its acknowledged writes when the array loses its cache.
+// How a ScsiDevice makes each change durable before it answers.
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
@@ -7,40 +7,89 @@
 
 namespace atsfs {
 
-Task<Status> ScsiDevice::flush(Lane lane) {
-  if (!info().volatile_cache) co_return paths_.check_not_ended();
-  const UnflushedLog::Mark covered = unflushed_.end();
-  const uint64_t unlogged = unlogged_;
-  CO_ASSIGN(Reply reply, co_await run(scsi::synchronize_cache(), lane, Order::after_resent_writes));
-  CO_TRY(judge_flush(reply));
-  unflushed_.note_flush(covered);
-  unlogged_and_flushed_ = std::max(unlogged_and_flushed_, unlogged);
-  ATSFS_ASSERT(unlogged_and_flushed_ <= unlogged_);
-  co_return ok();
+Task<Result<Reply>> ScsiDevice::run_durably(Command change, Route route, Extent extent,
+                                            Buffers content) {
+  bool is_fua_rejected = false;
+  for (;;) {
+    const bool forced =
+        lun_.traits().force_unit_access && scsi::has_fua_bit(change) && !is_fua_rejected;
+    if (scsi::has_fua_bit(change)) scsi::set_fua(change, forced && guard("changes_carry_fua"));
+    const Disturbances before = forced ? Disturbances{} : paths_.links().disturbances();
+    CO_ASSIGN(const Reply reply, co_await run(change, route));
+    // Linux LIO takes the bit only while its cache is on.
+    if (forced && scsi::is_unsupported(reply) && guard("rejected_fua_is_done_without")) {
+      is_fua_rejected = true;
+      continue;
+    }
+    // After a miscompare too, since an earlier copy may have won. Its caller reads the sector.
+    const bool has_lost = scsi::is_miscompare(reply);
+    if (forced || (reply.outcome != Outcome::good && !has_lost)) co_return reply;
+    if (is_fua_rejected) {
+      lun_.do_without_fua();
+      review_loans();
+    }
+    if (!guard("change_without_fua_is_flushed")) co_return reply;
+
+    // Whoever makes a claim settles one that has failed, and flushes then.
+    const bool is_claim = scsi::is_swap_of(change, extent.first);
+    Task<Status> flushing = is_claim ? send_flush(route) : flush_a_change(route);
+    CO_TRY(co_await std::move(flushing));
+    const Disturbances after = paths_.links().disturbances();
+    if (has_lost || after == before || !guard("flush_must_cover_its_change")) co_return reply;
+    reached("flush_straddled_disturbance");
+    // A read may show what the array has failed to write out, and never will.
+    const bool may_believe_a_read =
+        after.failures == before.failures || !guard("failed_write_out_is_not_read_away");
+    // Always to send it again would never end beside a path that flaps.
+    if (may_believe_a_read && guard("change_in_doubt_is_read_back")) {
+      if (co_await is_on_lun(extent, content, route.lane)) co_return reply;
+    }
+  }
 }
 
-bool ScsiDevice::log(Extent extent, Buffers data, Lane lane, Label label) {
-  if (!info().volatile_cache) {
-    ++unlogged_;
-    return true;
+Task<bool> ScsiDevice::is_on_lun(Extent extent, Buffers content, Lane lane) {
+  Bytes expected(total_bytes(content)), found;
+  gather(content, expected);
+  for (uint64_t done = 0; done < extent.sectors;) {
+    const uint64_t sectors = std::min(extent.sectors - done, lun_.traits().max_transfer_sectors);
+    found.resize(sectors * sector_bytes);
+    const iovec into = as_iovec(found);
+    const Result<Reply> reply = co_await run(scsi::read(extent.first + done, {&into, 1}), lane);
+    if (!reply || reply->outcome != Outcome::good) co_return false;
+    const bool is_there = content.empty()
+                              ? is_all_zeros(found)
+                              : std::ranges::equal(found, std::span(expected).subspan(
+                                                              done * sector_bytes, found.size()));
+    if (!is_there) co_return false;
+    done += sectors;
   }
-  // A login has only just told of the cache. A resend of this write would undo a worker's later
-  // one.
-  const bool workers_must_stop = workers_may_write_ && guard("logged_write_ends_workers_writes");
-  if (workers_must_stop) review_loans();
-  // Only a flush empties the log. If a later login said that there is no cache, none would come.
-  if (guard("supposed_cache_is_kept")) lun_.rely_on_cache();
-  // Once this host is drained, another may finish its recoveries, and others write there.
-  const bool is_own = lane != Lane::recovery || !guard("recovery_writes_are_not_inherited");
-  const bool is_kept = unflushed_.add(extent, data, is_own, label);
-  if (!is_kept) reached("no_room_to_save_a_write");
-  flush_early_if_due();
-  const bool needs_flush = !is_kept && guard("unsaved_write_is_flushed");
-  return !needs_flush;
+  co_return true;
+}
+
+Task<Status> ScsiDevice::flush(Lane lane) {
+  if (!info().volatile_cache) co_return paths_.check_not_ended();
+  co_return co_await send_flush(lane);
+}
+
+Task<Status> ScsiDevice::send_flush(Route route) {
+  CO_ASSIGN(const Reply reply, co_await run(scsi::synchronize_cache(), route));
+  // An array that has no cache need not know the command.
+  const bool has_no_use_for_it = scsi::is_unsupported(reply) && !info().volatile_cache &&
+                                 guard("flush_may_be_unknown_without_a_cache");
+  if (reply.outcome == Outcome::good || has_no_use_for_it) co_return ok();
+  paths_.links().note_failed_write_out();
+  co_return scsi::to_status(reply, "flush the array's cache");
+}
+
+Task<Status> ScsiDevice::flush_a_change(Route route) {
+  const Status flushed = co_await send_flush(route);
+  if (flushed || was_recalled(flushed) || !info().volatile_cache) co_return flushed;
+  abandon("the array failed a flush, so it may have lost writes: " + flushed.error().message);
+  co_return paths_.check_not_ended();
 }
 
 // A write cache can be switched on at any time. Not every array gives notice of that, and on a
-// kernel path the notice may go to another program.
+// kernel path the notice may go to another program. Only flush() has to know.
 Task<> ScsiDevice::watch_for_a_cache() {
   constexpr Duration interval = 1s;
   bool has_skipped_flushes = false;
@@ -55,44 +104,10 @@ Task<> ScsiDevice::watch_for_a_cache() {
     LunTraits traits = lun_.traits();
     traits.apply_caching(command.received(*reply));
     lun_.adopt(traits);
+    review_loans();
   }
-  review_loans();
   if (!has_skipped_flushes || !paths_.check_not_ended()) co_return;
-  spdlog::warn("the array has switched its write cache on; flushes are sent from now on");
-  if (Status flushed = co_await flush(Lane::metadata); !flushed) {
-    abandon("the array may have lost writes: " + flushed.error().message);
-  }
-}
-
-Status ScsiDevice::judge_flush(const Reply& reply) {
-  Status status = scsi::to_status(reply, "flush the array's cache");
-  if (status) return status;
-  // The array may have dropped what it could not save.
-  const bool is_all_logged =
-      unlogged_ == unlogged_and_flushed_ || !guard("failed_flush_of_unlogged_writes_is_final");
-  unflushed_.note_failed_flush(is_all_logged);
-  if (!is_all_logged) {
-    abandon("the array may have lost writes: " + status.error().message);
-    return paths_.check_not_ended();
-  }
-  note_disturbance();
-  return status;
-}
-
-Task<Status> ScsiDevice::forget_recovery_writes() {
-  unflushed_.forget_recovery_writes();
-  while (resending_ && guard("yield_outwaits_a_resend")) co_await caught_up_.wait();
-  co_return paths_.check_not_ended();
-}
-
-void ScsiDevice::note_disturbance() {
-  if (!guard("lost_writes_are_resent")) return;
-  disturbances_ += info().volatile_cache;
-  if (!resending_ && !unflushed_.empty()) {
-    resending_ = true;
-    tasks_.spawn(resend_unflushed());
-  }
-  review_loans();
+  spdlog::warn("the array has switched its write cache on");
 }
 
 Task<> ScsiDevice::keep_lending() {
@@ -103,110 +118,8 @@ Task<> ScsiDevice::keep_lending() {
 }
 
 void ScsiDevice::review_loans() {
-  const bool with_writes = !info().volatile_cache || !guard("worker_writes_need_a_protected_cache");
-  // We cannot know whether they have written, and none of it is in the log.
-  if (!with_writes && std::exchange(workers_may_write_, false)) ++unlogged_;
-  const bool workers_must_wait = resending_ && guard("no_loan_during_a_resend");
-  if (workers_must_wait) return paths_.recall_loans();
-  const bool has_lent = paths_.lend(lun_.traits().max_transfer_sectors * sector_bytes, with_writes);
-  workers_may_write_ |= has_lent && with_writes;
-}
-
-Task<> ScsiDevice::resend_unflushed() {
-  constexpr Duration pause_for_room = 100ms;
-  reached("unflushed_writes_resent");
-  co_await runtime_.yield();  // the PathSet is in the middle of a change
-
-  Status status;
-  for (bool has_warned = false;;) {
-    const uint64_t disturbances = disturbances_;
-    status = co_await resend_all();
-    // A thin array that is full takes them once it is given room, so that is an outage.
-    const bool waits_for_room =
-        failed_with(status, Code::no_space) && guard("resend_waits_for_room");
-    if (waits_for_room) {
-      if (!std::exchange(has_warned, true)) {
-        spdlog::warn("the array has no space for writes that it may have lost; all I/O waits");
-      }
-      co_await abandoned_.wait_for(pause_for_room);
-    } else if (!status || disturbances == disturbances_) {
-      break;
-    }
-  }
-
-  if (!status) {
-    abandon(fmt::format("the array may have lost writes, and they cannot be sent again: {}",
-                        status.error().message));
-  }
-  resending_ = false;
-  review_loans();
-  caught_up_.notify_all();
-}
-
-// It stops early if the array is disturbed again.
-Task<Status> ScsiDevice::resend_all() {
-  ATSFS_ASSERT(resending_);
-  constexpr size_t max_commands = 32;
-  const uint64_t disturbances = disturbances_;
-  CO_TRY(co_await paths_.look_for_a_rollback());
-  TaskGroup resends(runtime_);
-  std::vector<Extent> zeroed;
-  for (Piece piece : unflushed_.newest_content()) {
-    co_await resends.wait_until_fewer_than(max_commands);
-    if (disturbances != disturbances_) break;
-    if (piece.data) {
-      resends.spawn(resend(piece));
-    } else {
-      zeroed.push_back(piece.extent);
-    }
-  }
-  resends.spawn(zero_extents(zeroed, std::nullopt));
-  co_return co_await resends.join();
-}
-
-Task<Status> ScsiDevice::resend(Piece piece) {
-  for (uint64_t done = 0; done < piece.extent.sectors;) {
-    // The LUN may take less in one command than it did the first time.
-    uint64_t sectors = std::min(piece.extent.sectors - done, lun_.traits().max_transfer_sectors);
-    iovec data = as_iovec({piece.data + done * sector_bytes, sectors * sector_bytes});
-    Command command = scsi::write(piece.extent.first + done, {&data, 1});
-    CO_ASSIGN(Reply reply, co_await paths_.send(command, Lane::data));
-    if (is_too_long(reply, {&data, 1})) continue;
-    CO_TRY(scsi::to_status(reply, "write to the LUN"));
-    done += sectors;
-  }
-  co_return ok();
-}
-
-// Flushing at half of the limit means that writers seldom meet the limit.
-void ScsiDevice::flush_early_if_due() {
-  if (unflushed_.memory_bytes() >= options_.unflushed_limit_bytes / 2 &&
-      !std::exchange(flushing_early_, true)) {
-    tasks_.spawn(flush_early());
-  }
-}
-
-Task<> ScsiDevice::flush_early() {
-  ATSFS_ASSERT(flushing_early_);
-  // On failure the log stays as it is, and a writer that finds it full meets the error itself.
-  (void)co_await flush(Lane::metadata);
-  flushing_early_ = false;
-  caught_up_.notify_all();
-}
-
-Task<Status> ScsiDevice::make_room_in_log(Lane lane) {
-  // A replay flushes what it writes, in a wait that it can give up.
-  const bool is_exempt = lane == Lane::recovery && guard("replay_waits_for_no_room");
-  if (lane == Lane::control || is_exempt) co_return ok();
-  reached("unflushed_log_full");
-  while (log_is_full()) {
-    if (flushing_early_) {
-      co_await caught_up_.wait();
-    } else {
-      CO_TRY(co_await flush(lane));
-    }
-  }
-  co_return ok();
+  const bool with_writes = lun_.traits().force_unit_access || !guard("worker_writes_need_fua");
+  paths_.lend(lun_.traits().max_transfer_sectors * sector_bytes, with_writes);
 }
 
 }  // namespace atsfs

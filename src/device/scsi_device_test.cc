@@ -183,48 +183,128 @@ TEST(Transfer, ALimitThatIsNotStatedIsFound) {
   });
 }
 
+// On any array, whatever it says of its cache.
+bool changes_outlast_the_cache(bool has_fua, bool is_switched_on_in_silence) {
+  DeviceRig rig({.volatile_cache = !is_switched_on_in_silence, .force_unit_access = has_fua});
+  Device& device = rig.join("alpha", alpha_key);
+  rig.array.reconfigure({true, MiB, MiB, /*notice=*/false});
+  const Extent zeroed{{6}, 1};
+  auto leaves = [&](uint64_t sector, int value) {
+    rig.array.drop_cache();
+    return rig.on_medium(sector) == value;
+  };
+  return rig.world.run(rig.fill(device, {{4}, 3}, 1)) && leaves(4, 1) &&
+         rig.world.run(rig.swap(device, 5, 1, 2)) == true && leaves(5, 2) &&
+         rig.world.run(device.zero({&zeroed, 1}, Lane::data)) && leaves(6, 0);
+}
+
+TEST(Cache, EveryChangeIsDurableWhenItIsAnswered) {
+  for (bool is_silent : {false, true}) {
+    expect_guarded("changes_carry_fua", [&] { return changes_outlast_the_cache(true, is_silent); });
+    for (bool has_fua : {true, false}) {
+      expect_guarded("change_without_fua_is_flushed",
+                     [&] { return changes_outlast_the_cache(has_fua, is_silent); });
+    }
+  }
+}
+
 TEST(Cache, AFlushNeverVouchesForLostWrites) {
-  expect_guarded("lost_writes_are_resent", [] {
-    DeviceRig rig;
-    Device& device = rig.join("alpha", alpha_key);
-    EXPECT_TRUE(rig.write(device, 6, 6));
-    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
-    EXPECT_TRUE(rig.world.run(rig.fill(device, {{4}, 2}, 1)));
-    EXPECT_TRUE(rig.write(device, 5, 2));
-    Extent zeroed{{6}, 1};
-    EXPECT_TRUE(rig.world.run(device.zero({&zeroed, 1}, Lane::data)));
-    rig.array.power_cut(lose_everything);
-    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
-    rig.array.power_cut(lose_everything);
-    return rig.on_medium(4) == 1 && rig.on_medium(5) == 2 && rig.on_medium(6) == 0;
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  EXPECT_TRUE(rig.write(device, 6, 6));
+  EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+  EXPECT_TRUE(rig.world.run(rig.fill(device, {{4}, 2}, 1)));
+  EXPECT_TRUE(rig.write(device, 5, 2));
+  Extent zeroed{{6}, 1};
+  EXPECT_TRUE(rig.world.run(device.zero({&zeroed, 1}, Lane::data)));
+  rig.array.power_cut(lose_everything);
+  EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+  rig.array.power_cut(lose_everything);
+  EXPECT_TRUE(rig.on_medium(4) == 1 && rig.on_medium(5) == 2 && rig.on_medium(6) == 0);
+}
+
+TEST(Cache, AChangeThatIsLostBeforeItsFlushIsSentAgain) {
+  for (bool is_zeroing : {false, true}) {
+    expect_guarded("flush_must_cover_its_change", [&] {
+      DeviceRig rig({.force_unit_access = is_zeroing, .login_attention = false});
+      Device& device = rig.join("alpha", alpha_key);
+      EXPECT_TRUE(rig.write(device, 5, 1));
+      rig.hold_next(Operation::flush, Effect::hold_inside, "alpha");
+      const Extent extent{{5}, 1};
+      auto change = rig.start(is_zeroing ? device.zero({&extent, 1}, Lane::data)
+                                         : rig.fill(device, extent, 0));
+      rig.array.power_cut(lose_everything);
+      rig.world.run_for(1s);
+      EXPECT_TRUE(change->value());
+      rig.array.drop_cache();
+      return rig.on_medium(5) == 0;
+    });
+  }
+}
+
+TEST(Cache, APathThatFlapsHoldsUpNoChange) {
+  expect_guarded("change_in_doubt_is_read_back", [] {
+    DeviceRig rig({.force_unit_access = false});
+    Device& device = rig.join("alpha", alpha_key, 2);
+    rig.array.inject(
+        {.effect = Effect::slow, .scope = {.operations = {Operation::flush}}, .delay = 1500ms});
+    auto write = rig.start(rig.fill(device, {{5}, 1}, 1));
+    for (int flaps = 0; flaps < 30 && !*write; ++flaps) {
+      rig.array.drop_connections({"alpha", 2});
+      for (int path = 0; path < 2; ++path) rig.start(rig.first_byte(device, 0));
+      rig.world.run_for(600ms);
+    }
+    return *write && **write;
   });
 }
 
-TEST(Cache, NoReadOvertakesTheResentWrites) {
-  expect_guarded("reads_wait_for_resent_writes", [] {
-    DeviceRig rig;
-    Device& device = rig.join("alpha", alpha_key);
-    EXPECT_TRUE(rig.write(device, 5, 1));
-    rig.array.power_cut(lose_everything);
-    rig.hold_next(Operation::write, Effect::hold_in_fabric, "alpha");
-    auto read = rig.start(rig.first_byte(device, 5, Lane::control));
-    rig.world.run_for(1s);
-    EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 1), 10ms), true) << "a heartbeat goes on";
-    rig.release_everything();
-    return read->value() == 1;
-  });
+// Two known issues, so these expect the failure. Whoever mends one turns the expectation round.
+TEST(Cache, AChangeThatIsDroppedInSilenceBeforeItsFlushIsStillLost) {
+  DeviceRig rig({.force_unit_access = false});
+  Device& device = rig.join("alpha", alpha_key);
+  rig.hold_next(Operation::flush, Effect::hold_in_fabric, "alpha");
+  auto write = rig.start(rig.fill(device, {{5}, 1}, 1));
+  rig.array.drop_cache();
+  rig.release_everything();
+  EXPECT_TRUE(write->value());
+  EXPECT_EQ(rig.on_medium(5), 0);
 }
 
-TEST(Cache, AResendNeverUndoesAClaim) {
-  expect_guarded("claim_flushes_plain_write", [] {
-    DeviceRig rig;
-    Device& device = rig.join("alpha", alpha_key);
-    EXPECT_TRUE(rig.write(device, 5, 1));
-    EXPECT_EQ(rig.world.run(rig.swap(device, 5, 1, 2)), true);
-    rig.array.power_cut(lose_everything);
-    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
-    return rig.on_medium(5) == 2;
-  });
+TEST(Cache, ASlotIsNotReadBesideAPathThatFlapsWithoutFua) {
+  DeviceRig rig({.force_unit_access = false});
+  Device& device = rig.join("alpha", alpha_key, 2);
+  rig.array.inject(
+      {.effect = Effect::slow, .scope = {.operations = {Operation::flush}}, .delay = 1500ms});
+  auto read = rig.start(rig.first_byte(device, 5, Lane::control));
+  for (int flaps = 0; flaps < 30; ++flaps) {
+    rig.array.drop_connections({"alpha", 2});
+    for (int path = 0; path < 2; ++path) rig.start(rig.first_byte(device, 0));
+    rig.world.run_for(600ms);
+  }
+  EXPECT_FALSE(*read);
+}
+
+TEST(Cache, AReadAfterALossFindsWhatWasWritten) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  EXPECT_TRUE(rig.write(device, 5, 1));
+  rig.array.power_cut(lose_everything);
+  rig.hold_next(Operation::write, Effect::hold_in_fabric, "alpha");
+  auto read = rig.start(rig.first_byte(device, 5, Lane::control));
+  rig.world.run_for(1s);
+  EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 1), 10ms), true) << "a heartbeat goes on";
+  rig.release_everything();
+  EXPECT_EQ(read->value(), 1);
+}
+
+TEST(Cache, ALossNeverUndoesAClaim) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  EXPECT_TRUE(rig.write(device, 5, 1));
+  EXPECT_EQ(rig.world.run(rig.swap(device, 5, 1, 2)), true);
+  rig.array.power_cut(lose_everything);
+  EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
+  EXPECT_EQ(rig.on_medium(5), 2);
 }
 
 TEST(Cache, AClaimIsDurableWithOrWithoutFua) {
@@ -240,18 +320,30 @@ TEST(Cache, AClaimIsDurableWithOrWithoutFua) {
     return rig.on_medium(5) == 1;
   };
   EXPECT_TRUE(survives(true));
-  expect_guarded("claim_without_fua_is_flushed", [&] { return survives(false); });
+  expect_guarded("change_without_fua_is_flushed", [&] { return survives(false); });
 }
 
-TEST(Cache, WritesAreResentAfterAClaimsFlushFails) {
+// The array may go on showing it to reads, and never write it out.
+TEST(Cache, AWriteThatAwaitsItsFlushIsResentAfterAClaimsFlushFails) {
+  expect_guarded("failed_write_out_is_not_read_away", [] {
+    DeviceRig rig({.force_unit_access = false});
+    Device& device = rig.join("alpha", alpha_key);
+    rig.hold_next(Operation::flush, Effect::hold_in_fabric, "alpha");
+    auto write = rig.start(rig.fill(device, {{5}, 1}, 1));
+    rig.array.inject(
+        {.effect = Effect::medium_error, .scope = {"alpha", {}, {Operation::flush}}, .count = 1});
+    EXPECT_FALSE(rig.world.run(DeviceRig::swap(device, 9, 0, 1)));
+    rig.release_everything();
+    EXPECT_TRUE(write->value());
+    return rig.count("alpha", Operation::write) == 2;
+  });
+}
+
+TEST(Cache, AWriteWhoseFlushFailsFences) {
   DeviceRig rig({.force_unit_access = false});
   Device& device = rig.join("alpha", alpha_key);
-  ASSERT_TRUE(rig.write(device, 5, 1));
-  rig.array.inject(
-      {.effect = Effect::medium_error, .scope = {"alpha", {}, {Operation::flush}}, .count = 1});
-  ASSERT_FALSE(rig.world.run(DeviceRig::swap(device, 9, 0, 1)));
-  ASSERT_TRUE(rig.world.run(device.flush(Lane::data)));
-  EXPECT_EQ(rig.count("alpha", Operation::write), 2);
+  rig.array.inject({.effect = Effect::medium_error, .scope = {.operations = {Operation::flush}}});
+  EXPECT_TRUE(failed_with(rig.write(device, 5, 1), Code::fenced));
 }
 
 TEST(Cache, FlushedWritesAreNotResentOverAnotherHosts) {
@@ -268,58 +360,33 @@ TEST(Cache, FlushedWritesAreNotResentOverAnotherHosts) {
 // No array is known to drop its cache in a reset, but nothing promises that one will not.
 TEST(Cache, NoFlushSlipsInBeforeTheReplyToOurOwnReset) {
   expect_guarded("reset_may_lose_the_cache", [] {
-    DeviceRig rig;
+    DeviceRig rig({.force_unit_access = false});
     Device& device = rig.join("alpha", alpha_key);
-    EXPECT_TRUE(rig.write(device, 5, 1));
+    const san::FaultId busy =
+        rig.array.inject({.effect = Effect::busy, .scope = {.operations = {Operation::flush}}});
+    auto write = rig.start(rig.fill(device, {{5}, 1}, 1));
     rig.hold_next(Operation::management, Effect::hold_reply, "alpha");
     auto reset = rig.start(device.reset());
-    rig.array.poke({5}, SectorBytes{});
-    auto flush = rig.start(device.flush(Lane::data));
+    rig.array.drop_cache();
+    rig.array.clear(busy);
+    rig.world.run_for(200ms);
     rig.release_everything();
-    EXPECT_TRUE(reset->value() && flush->value());
+    EXPECT_TRUE(reset->value() && write->value());
     return rig.on_medium(5) == 1;
   });
 }
 
-TEST(Cache, WritesThatCannotBeResentFence) {
-  DeviceRig rig;
-  Device& device = rig.join("alpha", alpha_key);
-  ASSERT_TRUE(rig.write(device, 5, 1));
-  rig.array.power_cut(lose_everything);
-  rig.array.inject({.effect = Effect::medium_error, .scope = {.operations = {Operation::write}}});
-  EXPECT_TRUE(failed_with(rig.world.run(device.flush(Lane::data)), Code::fenced));
-}
-
-TEST(Cache, AResendWaitsUntilAThinArrayHasRoom) {
-  expect_guarded("resend_waits_for_room", [] {
+TEST(Cache, AnArrayThatRefusesWritesAfterALossHasLostNone) {
+  for (Effect refusal : {Effect::medium_error, Effect::no_space}) {
     DeviceRig rig;
     Device& device = rig.join("alpha", alpha_key);
-    EXPECT_TRUE(rig.write(device, 5, 1));
+    ASSERT_TRUE(rig.write(device, 5, 1));
     rig.array.power_cut(lose_everything);
-    rig.array.inject({.effect = Effect::no_space, .scope = {.operations = {Operation::write}}});
-    auto flush = rig.start(device.flush(Lane::data));
-    rig.world.run_for(10min);
-    if (*flush) {
-      EXPECT_FALSE(**flush) << "a flush vouched for a lost write";
-      return false;
-    }
+    rig.array.inject({.effect = refusal, .scope = {.operations = {Operation::write}}});
+    EXPECT_TRUE(rig.world.run(device.flush(Lane::data)));
     EXPECT_EQ(rig.world.run(rig.swap(device, 1, 0, 1), 10ms), true) << "a heartbeat goes on";
-    rig.array.clear_faults();
-    rig.world.run_for(1s);
-    return *flush && **flush && rig.on_medium(5) == 1;
-  });
-}
-
-TEST(Cache, TheCopyIsBounded) {
-  DeviceRig rig;
-  Device& device = rig.join("alpha", alpha_key, 1, {.unflushed_limit_bytes = 4 * MiB});
-  rig.array.inject({.effect = Effect::hold_inside, .scope = {.operations = {Operation::flush}}});
-  for (uint64_t i = 0; i < 4; ++i)
-    ASSERT_TRUE(rig.world.run(rig.fill(device, {{i * 2048}, 2048}, 1)));
-  auto write = rig.start(rig.fill(device, {{0}, 1}, 2));
-  EXPECT_FALSE(*write);
-  rig.release_everything();
-  EXPECT_TRUE(write->value());
+    EXPECT_EQ(rig.on_medium(5), 1);
+  }
 }
 
 TEST(Cache, AProtectedCacheCostsNothing) {

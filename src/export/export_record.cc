@@ -22,8 +22,7 @@ Result<ExportRecord> parse_record(const std::string& text) try {
                                   json.value("stranded_at_arrival", false)},
                       .write_count = json.at("write_count"),
                       .refusal = json.at("refusal"),
-                      .writes_through = json.at("writes_through"),
-                      .answers_are_flushed = json.at("answers_are_flushed")};
+                      .writes_through = json.at("writes_through")};
   ASSIGN(record.options, parse_options(json));
   const uint16_t connection = record.connection.value;
   if (record.options.is_file && (connection == 0 || connection >= fuse::max_connections)) {
@@ -124,8 +123,7 @@ Status save_record(SavedState& saved, const ExportRecord& record) {
                {"stranded_at_arrival", record.arrival.has_stranded_guests},
                {"write_count", record.write_count},
                {"refusal", record.refusal},
-               {"writes_through", record.writes_through},
-               {"answers_are_flushed", record.answers_are_flushed}});
+               {"writes_through", record.writes_through}});
   if (record.token) json["token"] = atsfs::save(*record.token);
   const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace);
   return saved.records(RecordKind::exports).save(name_of_record(record.options.path), text);

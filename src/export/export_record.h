@@ -33,11 +33,10 @@ struct ExportRecord {
   DiskState state = DiskState::idle;
   Process guest;  // the present one, or else the last; and the rest is about it
   Arrival arrival;
-  std::optional<Token> token;        // once it has run
-  uint32_t write_count = 0;          // the image's, when it last handed over
-  std::string refusal;               // why its requests fail
-  bool writes_through = false;       // it may believe that the disk has no cache
-  bool answers_are_flushed = false;  // see Token, whose own copy may be out of date
+  std::optional<Token> token;   // once it has run
+  uint32_t write_count = 0;     // the image's, when it last handed over
+  std::string refusal;          // why its requests fail
+  bool writes_through = false;  // it may believe that the disk has no cache
 
   bool is_connected() const {
     return state != DiskState::idle && state != DiskState::dead_and_idle;

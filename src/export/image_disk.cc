@@ -130,7 +130,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new) {
     record_.guest = guest;
     record_.token.reset();
-    record_.writes_through = record_.answers_are_flushed = false;
+    record_.writes_through = false;
     notes_.begin_new_guest();
     flushed_changes_ = changes_;
     if (!record_.is_dead()) record_.refusal.clear();
@@ -213,7 +213,6 @@ Task<Status> ImageDisk::open() {
 std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
   ATSFS_ASSERT(record_.token);
   Token token = *record_.token;
-  token.answers_are_flushed = record_.answers_are_flushed;
   if (token.has_handed_over) {
     token.access = Access::none;
     token.has_changed = false;
@@ -291,7 +290,6 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
   CO_TRY(image.begin_run(notes_.migration(record_.arrival, rings, image.write_mark())));
   ExportRecord holding = record_;
   holding.token = image.token();
-  holding.answers_are_flushed &= hold_->volume().has_volatile_cache();
   holding.enter(serving);
   CO_TRY(save_record(host_.saved_state(), holding));
   record_ = std::move(holding);
@@ -416,8 +414,6 @@ void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
   if (!refusal) {
     record_.token = hold_->handle().token();
     if (!notes_.has_guest_run_on()) notes_.inherit_guest_that_ran();  // it has a new tenure
-    setbacks_ += record_.token->answers_are_flushed;  // so a loss would not have refused it
-    record_.answers_are_flushed &= hold_->volume().has_volatile_cache();
     record_.refusal.clear();
     record_.enter(serving);
   } else {

@@ -5,7 +5,7 @@
 // Invariants:
 // - No request reaches the image unless the record says that this guest holds it.
 // - The record is saved before what it describes matters: a hold before its first request, and
-//   its end before the release. It stops saying that answers are flushed before one is not.
+//   its end before the release.
 // - A refusal is for good, for the guest's memory no longer matches the disk. Only a resume lifts
 //   one, and only that of a guest which held the image when its host was fenced.
 #pragma once
@@ -58,9 +58,6 @@ class ImageDisk final : public Disk {
   GuestDisk& guest_disk() override { return guest_disk_; }
   Handle* handle() override;
   Task<Status> serve(GuestRequest& request) override;
-  Task<Status> sync_before_answer() override;
-  void note_unsynced_answer() override;
-  uint64_t setbacks() const override { return setbacks_; }
 
  private:
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
@@ -93,7 +90,6 @@ class ImageDisk final : public Disk {
   bool leaving_ = false;  // this daemon is, which is no state of the export
   Signal hold_may_end_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;
-  uint64_t unsynced_answers_ = 0, setbacks_ = 0;
   Duration last_claim_{}, last_hand_over_{};
 };
 

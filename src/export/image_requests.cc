@@ -1,5 +1,4 @@
 // The guest's requests to an ImageDisk.
-#include "base/hooks.h"
 #include "export/image_disk.h"
 
 namespace atsfs::vhost {
@@ -37,24 +36,6 @@ Task<Status> ImageDisk::serve(GuestRequest& request) {
 Task<Status> ImageDisk::sync() {
   GuestRequest request{.operation = Operation::sync};
   co_return co_await serve(request);
-}
-
-// While no cache is known none is flushed, and one may have been switched on unnoticed. So it takes
-// a real flush, begun after every unsynced answer, to say that all are flushed.
-Task<Status> ImageDisk::sync_before_answer() {
-  const uint64_t covered = unsynced_answers_;
-  const auto has_cache = [&] { return hold_ && hold_->volume().has_volatile_cache(); };
-  const bool had_cache = has_cache();
-  CO_TRY(co_await sync());
-  const bool are_flushed = had_cache && has_cache() && covered == unsynced_answers_;
-  if (std::exchange(record_.answers_are_flushed, are_flushed) != are_flushed) save();
-  co_return ok();
-}
-
-void ImageDisk::note_unsynced_answer() {
-  if (!guard("unsynced_answer_is_recorded")) return;
-  ++unsynced_answers_;
-  if (std::exchange(record_.answers_are_flushed, false)) save();
 }
 
 }  // namespace atsfs::vhost

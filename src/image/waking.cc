@@ -9,8 +9,7 @@ namespace {
 Task<Status> ask_verdict(Membership& membership, Handle& handle, Occasion occasion) {
   const Token& token = handle.token();
   Finding disk = handle.image().finding();
-  disk.may_have_lost_writes = membership.losses().may_touch(token.file.index, token.lineage);
-  disk.is_loss_of_saved_writes = !membership.losses().may_touch_any(token.lineage);
+  disk.may_have_lost_writes = membership.may_have_lost_writes(token.lineage);
   const Verdict verdict = judge(token, disk, occasion);
   if (verdict == Verdict::go_on) co_return ok();
   // The rival may have joined since our last heartbeat. If we cannot tell, the refusal stands.

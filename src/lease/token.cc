@@ -96,12 +96,6 @@ Verdict judge_comeback(const Token& token, const Finding& disk) {
   return token.lineage.history == disk.lineage.history ? Verdict::go_on : Verdict::writes_lost;
 }
 
-// Writes that the guest was never told of are no loss to it.
-bool may_have_lost_its_writes(const Token& token, const Finding& disk) {
-  const bool was_never_told = token.answers_are_flushed && disk.is_loss_of_saved_writes;
-  return disk.may_have_lost_writes && !was_never_told && guard("resume_checks_losses");
-}
-
 // A guest remembers what it has only read, too. The rival that it knows of may be its source.
 bool is_written_under_a_reading_guest(const Token& token, const Finding& disk) {
   return token.is_guests && !token.takes_turns && is_written(token, disk) &&
@@ -120,7 +114,7 @@ Verdict judge_resume(const Token& token, const Finding& disk) {
   if (token.has_run && token.stage == Stage::superseded) return Verdict::written;
   if (has_lost_a_lock) return Verdict::lock_ended;
   if (is_written_under_it || is_written_under_a_reading_guest(token, disk)) return Verdict::written;
-  if (may_have_lost_its_writes(token, disk)) return Verdict::writes_lost;
+  if (disk.may_have_lost_writes) return Verdict::writes_lost;
   return Verdict::go_on;
 }
 
@@ -167,9 +161,7 @@ Error explain(Verdict verdict, std::string_view rival) {
     case Verdict::written_since_pause:
       return because("the image has been written since this guest was paused, and its host fenced");
     case Verdict::taken_over:
-      return because(
-          "a peer took this host over, or the last mount's unflushed writes could not be sent "
-          "again; try 'atsfs resume'");
+      return because("a peer took this host over; try 'atsfs resume'");
     case Verdict::lock_ended:
       return because("its lock on the file ended when this host was fenced");
     case Verdict::held_by_rival:
@@ -177,7 +169,7 @@ Error explain(Verdict verdict, std::string_view rival) {
     case Verdict::shared_by_rival:
       return because(fmt::format("{} has held the file since, perhaps under an overlay", rival));
     case Verdict::writes_lost:
-      return because("the array may have lost writes that had not been flushed");
+      return because("the LUN may have gone back in time, and so have lost writes");
   }
   ATSFS_ASSERT(verdict != Verdict::go_on);
   std::unreachable();

@@ -68,8 +68,6 @@ struct Token {
   bool has_run = false;
   bool has_handed_over = false;
   Tenure seen_at_hand_over;
-  // Every change that its guest was told of had been flushed by then. Only an export knows.
-  bool answers_are_flushed = false;
 
   // For a migration with no locks.
   bool is_open_for_writing = false;
@@ -96,7 +94,7 @@ struct Token {
     codec(self.file, self.process.id, self.process.birth, self.lineage, self.opened_during,
           self.stage, self.life, self.seen, self.rival, self.sharing, self.access, self.has_changed,
           self.takes_turns, self.has_lock, self.was_fenced, self.has_run, self.has_handed_over,
-          self.seen_at_hand_over, self.answers_are_flushed);
+          self.seen_at_hand_over);
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
     codec(self.is_guests);
     codec(self.program, self.has_written, self.may_only_read);
@@ -132,8 +130,7 @@ struct Finding {
   uint32_t cancellation = 0;  // see LeaseRecord
   uint32_t arrival =
       0;  // the latest handoff whose target, on another host, has written with no lock
-  bool may_have_lost_writes = false;     // to this file, in a takeover since the token's lineage
-  bool is_loss_of_saved_writes = false;  // and only of those, which no flush had covered
+  bool may_have_lost_writes = false;  // see Succession
   Migration migration;
 };
 

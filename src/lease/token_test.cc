@@ -104,20 +104,6 @@ TEST(Token, AGuestThatHandedOverComesBackAfterATakeoverButRunsOnlyIfNobodyWrote)
             Verdict::written_since_hand_over);
 }
 
-TEST(Token, OnlyFlushedAnswersExcuseALossAndOnlyOneOfSavedWrites) {
-  for (const bool are_flushed : {false, true}) {
-    for (const bool is_of_saved_writes : {false, true}) {
-      Token token = holder();
-      token.answers_are_flushed = are_flushed;
-      Finding lost = after_a_takeover(3, peer);
-      lost.may_have_lost_writes = true;
-      lost.is_loss_of_saved_writes = is_of_saved_writes;
-      EXPECT_EQ(judge(token, lost, Occasion::resume),
-                are_flushed && is_of_saved_writes ? Verdict::go_on : Verdict::writes_lost);
-    }
-  }
-}
-
 TEST(Token, AResumeNeedsEverythingToBeAsItWas) {
   for (const Token& token : {holder(), reader()}) {
     const Finding untouched = after_a_takeover(3, peer);
@@ -169,22 +155,6 @@ TEST(Token, SurvivesSavingAndRefusesWhatItDoesNotKnow) {
   EXPECT_EQ(load_token(saved), token);
   saved.back() = 1;
   EXPECT_EQ(load_token(saved), std::nullopt);
-}
-
-TEST(Losses, ErrOnlyTowardsALoss) {
-  const FileIndex lost{1}, kept{2};
-  Losses losses;
-  losses.add({}, {7, 1});
-  EXPECT_FALSE(losses.may_touch(lost, {7, 0}));
-  losses.add({&lost, 1}, {7, 2});
-  EXPECT_TRUE(losses.may_touch(lost, {7, 0}));
-  EXPECT_FALSE(losses.may_touch(kept, {7, 0}));
-  EXPECT_FALSE(losses.may_touch(lost, {7, 2}));
-  losses.add({&kept, 1}, {7, 3});
-  EXPECT_TRUE(losses.may_touch(lost, {7, 1}));
-  EXPECT_FALSE(losses.may_touch(lost, {7, 2}));
-  losses.add(std::vector(Losses::max_files + 1, kept), {7, 4});
-  EXPECT_TRUE(losses.may_touch(lost, {7, 3}));
 }
 
 }  // namespace

@@ -25,7 +25,6 @@ bool fits_in_its_block(uint64_t offset, uint64_t length) {
 
 BlockIo::BlockIo(ImageContext& context, FileIndex file)
     : session_(context.session),
-      label_(label_of(file)),
       share_(context.neighbours, file),
       workers_share_(context.through_workers, file),
       patching_(session_.runtime(), max_patches_per_image),
@@ -73,8 +72,7 @@ Task<Status> BlockIo::write_pages(Block block, uint64_t offset, Buffers from) {
   ATSFS_ASSERT(is_whole_pages(offset, length));
   const ThreadId carrier = carrier_of(offset, length);
   auto turn = co_await share_of(carrier).take(length);
-  Status status =
-      co_await session_.write(sector_of(block, offset), from, {Lane::data, carrier}, label_);
+  Status status = co_await session_.write(sector_of(block, offset), from, {Lane::data, carrier});
   flush_due_ = true;
   failed_changes_ += !status;
   co_return status;
@@ -116,7 +114,7 @@ Task<Status> BlockIo::patch_sector(Sector sector, SectorBytes found, uint64_t he
     SectorBytes desired = found;
     std::ranges::copy(bytes, desired.begin() + head);
     if (!guard("part_of_a_page_is_compared")) {
-      co_return co_await session_.write(sector, desired, Lane::data, label_);
+      co_return co_await session_.write(sector, desired, Lane::data);
     }
     CO_ASSIGN(const bool won,
               co_await session_.compare_and_write(sector, found, desired, Lane::data));
@@ -127,8 +125,8 @@ Task<Status> BlockIo::patch_sector(Sector sector, SectorBytes found, uint64_t he
   co_return fail(Code::io, "sector {} is never as it was just read; check the array", sector);
 }
 
-// The device flushes the writes that it has acknowledged before a compare-and-write. One that has
-// failed may be in the array's cache too, where a power cut would make it ruin its page.
+// A write that has failed may be in the array's cache, where a power cut would make it ruin its
+// page.
 Task<Status> BlockIo::flush_failed_changes() {
   const uint64_t failed = failed_changes_;
   if (failed == failed_and_flushed_ || !guard("patch_flushes_failed_writes")) co_return ok();
@@ -162,7 +160,7 @@ Task<Status> BlockIo::zero_pages(std::span<const Extent> extents) {
     ATSFS_ASSERT((extent.first.value | extent.sectors) % page_sectors == 0);
   }
   auto turn = co_await share_.take(0);
-  Status status = co_await session_.zero(extents, Lane::data, label_);
+  Status status = co_await session_.zero(extents, Lane::data);
   flush_due_ = true;
   failed_changes_ += !status;
   co_return status;

@@ -26,9 +26,6 @@ inline Sector sector_of(Block block, uint64_t offset) {
   return first_sector(block) + offset % block_bytes / sector_bytes;
 }
 
-inline Label label_of(FileIndex file) { return {file.value + 1}; }
-inline FileIndex file_of(Label label) { return {label.value - 1}; }
-
 class BlockIo {
  public:
   BlockIo(ImageContext& context, FileIndex file);
@@ -43,7 +40,7 @@ class BlockIo {
   Task<Status> flush();
 
   // Whether a change has returned since the last call. Even one that failed is not over until it is
-  // flushed: the device sends its finished parts again when a path comes back.
+  // flushed: a part of it may be in the array's cache.
   bool take_flush_due() { return std::exchange(flush_due_, false); }
 
  private:
@@ -58,7 +55,6 @@ class BlockIo {
   Task<Status> zero_pages(std::span<const Extent> extents);
 
   HostSession& session_;
-  const Label label_;
   FairShare share_, workers_share_;
   Semaphore patching_;
   Semaphore& hosts_patching_;

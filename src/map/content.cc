@@ -253,8 +253,7 @@ Task<Status> Content::rewrite(Block block, uint64_t offset, Buffers from) {
   const Sequence needed = map_->last_record();
   CO_TRY(co_await io_.write(block, offset, from));
   if (guard("rewrite_waits_for_its_record")) CO_TRY(co_await context_.journal.written(needed));
-  // A guest that sees no cache sends no flush, and a new cache may be why the worker gave up.
-  co_return guard("rewrite_is_flushed") ? co_await sync() : ok();
+  co_return ok();
 }
 
 Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
@@ -333,12 +332,7 @@ Status Content::check_extension(uint64_t end) const {
   return fail(Code::io, "an earlier change of this file's size failed halfway; try again");
 }
 
-Task<Status> Content::sync() {
-  const Sequence covered = context_.journal.written_end();
-  CO_TRY(co_await io_.flush());
-  context_.journal.note_durable(covered);
-  co_return ok();
-}
+Task<Status> Content::sync() { co_return co_await io_.flush(); }
 
 std::optional<WallTime> Content::unrecorded_time() const {
   const WallTime time = written_at_.load();
@@ -349,7 +343,7 @@ std::optional<WallTime> Content::unrecorded_time() const {
 
 Task<Status> Content::publish() {
   // Even an overwrite changes the root, so that the checkpoint and its flush are never skipped.
-  const bool flush_due = io_.take_flush_due() && guard("release_flushes_every_write");
+  const bool flush_due = io_.take_flush_due();
   const std::optional<WallTime> time = unrecorded_time();
   if (flush_due || time) map_->amend_root().written_at = time.value_or(root().written_at);
   if (!map_->needs_checkpoint()) co_return ok();

@@ -42,7 +42,6 @@ Task<Status> Discards::revive(Discarded discarded) {
   if (guard("revived_block_is_not_freed")) freeable_.erase(logical);
   Status status;
   if (guard("revived_block_is_zeroed")) status = co_await io_.zero({&discarded.block, 1});
-  if (status) status = co_await context_.session.barrier(Lane::data);
   if (status) status = co_await map_.prepare_step(logical);
   if (status) map_.commit({.change = Change::revive, .logical = logical, .block = block});
   reviving_.erase(logical);

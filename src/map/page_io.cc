@@ -82,10 +82,10 @@ Task<Status> write_pages(HostSession& session, std::span<const PageWrite> pages,
                          PagesWritten& progress) {
   progress = PagesWritten::neither_copy;
   CO_TRY(co_await write_copies(session, pages, true, lane));
-  if (guard("flush_between_page_copies")) CO_TRY(co_await session.barrier(lane));
+  CO_TRY(co_await session.barrier(lane));
   progress = PagesWritten::spare_copy;
   CO_TRY(co_await write_copies(session, pages, false, lane));
-  if (guard("flush_after_page_copies")) CO_TRY(co_await session.barrier(lane));
+  CO_TRY(co_await session.barrier(lane));
   progress = PagesWritten::both_copies;
   co_return ok();
 }

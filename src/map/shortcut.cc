@@ -148,8 +148,6 @@ Task<> Shortcut::write_piece(ThreadId worker, Location target, uint64_t offset, 
   const bool must_await_record = target.needed && guard("worker_waits_for_its_record");
   if (is_done && must_await_record) {
     is_done = co_await context_.journal.written_mark().reaches(*target.needed, here);
-    // The array may have been given a cache since the data came back.
-    if (guard("workers_record_is_in_no_cache")) is_done &= channel(worker).takes_writes(0);
   }
   if (is_done) co_return;
   // It may have landed, so it must not be refused later for want of the lease that it has now.
@@ -164,7 +162,7 @@ Task<> Shortcut::write_piece(ThreadId worker, Location target, uint64_t offset, 
   served = {guard("failed_rewrite_is_final") ? failed : declined, rewritten.error()};
 }
 
-// The array has no cache to lose, and whatever has been acknowledged is on it.
+// Whatever has been acknowledged is durable.
 Task<Served> Shortcut::sync(ThreadId worker) {
   const Entry entry = enter(worker);
   if (!entry || !channel(worker).takes_writes(0)) co_return Served{declined};

@@ -27,7 +27,7 @@ Journal::Journal(HostSession& session, Heartbeat& heartbeat)
 
 Task<Status> Journal::start(Sequence first) {
   ATSFS_ASSERT(unwritten_.empty() && writes_ == 0);
-  heartbeat_.bulletin().journal_tail = durable_end_ = written_end_ = sent_end_ = first;
+  heartbeat_.bulletin().journal_tail = written_end_ = sent_end_ = first;
   written_mark_.raise_to(first);
   if (heartbeat_.announced().journal_tail != first) CO_TRY(co_await heartbeat_.announce());
   session_.background().spawn(send_batches());
@@ -70,17 +70,9 @@ Task<Status> Journal::written(Sequence end) {
   co_return session_.alive();
 }
 
-Task<Status> Journal::durable(Sequence end, Lane lane) {
-  if (end <= durable_end_) co_return session_.alive();
-  co_return co_await flush(lane);
-}
-
 Task<Status> Journal::flush(Lane lane) {
   CO_TRY(co_await written(end()));
-  Sequence covered = written_end_;
-  CO_TRY(co_await session_.barrier(lane));
-  note_durable(covered);
-  co_return ok();
+  co_return co_await session_.barrier(lane);
 }
 
 uint32_t Journal::batches_allowed() const {
@@ -101,13 +93,13 @@ Task<> Journal::send_batches() {
 }
 
 Task<> Journal::write_batch(Sequence first, uint32_t count) {
-  ATSFS_ASSERT(durable_end_ <= written_end_ && written_end_ <= first && first + count <= sent_end_);
+  ATSFS_ASSERT(written_end_ <= first && first + count <= sent_end_);
   const Geometry& geometry = session_.geometry();
   const Incarnation self = session_.self();
   Bytes bytes(count * page_bytes);
   for (uint32_t index = 0; index < count; ++index) {
     JournalPage& page = unwritten_[first + index - written_end_].page;
-    page.durable_end = durable_end_;
+    page.durable_end = written_end_;
     encode(page, geometry, geometry.journal(self.slot, first + index), {first.value + index, self},
            std::span(bytes).subspan(index * page_bytes, page_bytes));
   }
@@ -129,8 +121,6 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
   }
   ATSFS_ASSERT(written_end_ <= sent_end_);
   written_mark_.raise_to(written_end_);
-  // A guest that sees no cache sends no flush, and a worker tells us of none.
-  if (!session_.device().info().volatile_cache) note_durable(written_end_);
   progress_.notify_all();
   if (sent_end_ < end()) sendable_.notify_all();
 }

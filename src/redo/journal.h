@@ -6,7 +6,7 @@
 // - Writes overlap, but count as written in order. What survives a crash is a prefix.
 // - A page is sent once with all that it will ever hold, and is overwritten only after the slot
 //   on the disk shows a tail beyond it.
-// - Nothing may be checkpointed before the records that it reflects are durable.
+// - Nothing may be checkpointed before the records that it reflects are written, and so durable.
 #pragma once
 
 #include <deque>
@@ -38,12 +38,8 @@ class Journal {
   // Fails if the array refuses a write of the journal that was sent after this call. The records
   // stay queued, so they may yet land.
   Task<Status> written(Sequence end);
-  Task<Status> durable(Sequence end, Lane lane);
-  // Makes durable every record so far, and every write that has returned.
+  // Waits for every record so far, and makes durable what failed changes have left.
   Task<Status> flush(Lane lane);
-  // For a flush from elsewhere, so that later pages can show the loss of these to be damage.
-  Sequence written_end() const { return written_end_; }
-  void note_durable(Sequence end) { durable_end_ = std::max(durable_end_, end); }
 
   // The checkpointer's side: take a mark, checkpoint everything, and then advance to it.
   Task<Status> wait_until_checkpoint_due(Duration period);
@@ -79,7 +75,7 @@ class Journal {
   HostSession& session_;
   Heartbeat& heartbeat_;
   std::deque<Unwritten> unwritten_;  // from written_end_ on
-  Sequence durable_end_, written_end_, sent_end_;
+  Sequence written_end_, sent_end_;
   SharedMark written_mark_;
   bool last_is_open_ = false, checkpoint_wanted_ = false;
   uint32_t batches_in_flight_ = 0;

@@ -1,11 +1,13 @@
-// LastingMemory as a file in the run directory, which should be in RAM. It holds guests' data, so
-// only its owner can read it. It is sparse, and takes only as much room as has been used.
+// LastingMemory as a file in the run directory, which should be in RAM. Only its owner can read it.
 //
-// A file can be restored from a backup or a snapshot, and its writes would then undo later ones. So
-// its first page counts its changes, and so does a *witness*, which is in no file. The file counts
-// first, so after a kill it is level with the witness or one ahead. Any other file is wiped.
+// A run directory can be restored from a backup or a snapshot, and its records would then speak for
+// guests that have moved on. So the file's first page counts the directory's changes, and so does a
+// *witness*, which is in no file. The file counts first, so after a kill it is level with the
+// witness or one ahead. Any other file is wiped.
 //
-// The keeper holds the witness. A *spare* follows it, for a daemon that finds no keeper.
+// The keeper holds the witness. A *spare* follows it, for a daemon that finds no keeper. With
+// neither, the file is believed: nothing in it is ever written to the LUN, and each of its claims
+// is checked against that.
 #pragma once
 
 #include <filesystem>
@@ -21,16 +23,15 @@ class MappedMemory final : public LastingMemory {
  public:
   struct Witnesses {
     std::shared_ptr<uint64_t> kept, spare;
+    bool are_new = false;  // they have seen nothing yet
   };
 
   // The caller holds the HostLock of the file's directory.
   static Result<std::unique_ptr<MappedMemory>> open(const std::filesystem::path& path,
-                                                    uint64_t bytes, Witnesses witnesses);
+                                                    Witnesses witnesses);
   ~MappedMemory() override;
 
   std::span<uint8_t> bytes() override { return mapping_.subspan(header_bytes); }
-  bool back(uint64_t end) override;
-  void shrink() override;
   void note_change() override;
 
  private:
@@ -45,7 +46,6 @@ class MappedMemory final : public LastingMemory {
   FileDescriptor file_;
   std::span<uint8_t> mapping_;
   Witnesses witnesses_;
-  uint64_t backed_ = always_backed_bytes;
 };
 
 }  // namespace atsfs

@@ -1,7 +1,6 @@
 #include "restart/saved_state.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/random.h>
 
 #include "base/hooks.h"
 #include "restart/memory_file.h"
@@ -11,8 +10,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// In the run directory.
-constexpr const char* unflushed_file = "unflushed";
+// In the run directory. Up to version 9 this file also held writes that no flush had covered.
+constexpr const char* restart_record_file = "unflushed";
 const char* directory_of(RecordKind kind) {
   if (kind == RecordKind::lives) return "lives";
   if (kind == RecordKind::unexported_guests) return "unexported";
@@ -29,20 +28,24 @@ constexpr StoredFdId witness_id{0, 1};
 
 // The spare can be removed, used up or out of our namespace, so it has a say only with no keeper.
 Result<MappedMemory::Witnesses> find_witnesses(HostLock& lock, FdStore& keeper) {
-  const Result<std::shared_ptr<uint64_t>> spare = lock.attach_witness();
-  if (!spare) spdlog::warn("{}; guests outlast only a restart", spare.error().message);
+  const Result<HostLock::Witnessed> spare = lock.attach_witness();
+  if (!spare)
+    spdlog::warn("{}; after a stop, an older copy of the run directory would not be noticed",
+                 spare.error().message);
   const auto closer = std::make_shared<BackgroundCloser>();
   std::shared_ptr<MemoryFile> file =
       MemoryFile::inherit(keeper.claim(witness_id, closer), sizeof(uint64_t)).value_or(nullptr);
+  bool are_new = false;
   if (!file || !guard("keeper_holds_the_witness")) {
+    are_new = !spare || spare->is_new;
     ASSIGN(file, MemoryFile::create("atsfs-witness", sizeof(uint64_t)));
     uint64_t& word = file->memory().as<uint64_t>();
-    ATSFS_ASSERT(getrandom(&word, sizeof word, 0) == sizeof word);
-    if (spare) word = **spare;
+    if (spare) word = *spare->word;
     ASSIGN(FileDescriptor copy, file->copy_of_descriptor());
     keeper.put(witness_id, std::move(copy), closer);
   }
-  return MappedMemory::Witnesses{{file, &file->memory().as<uint64_t>()}, spare.value_or(nullptr)};
+  return MappedMemory::Witnesses{
+      {file, &file->memory().as<uint64_t>()}, spare ? spare->word : nullptr, are_new};
 }
 
 }  // namespace
@@ -56,18 +59,17 @@ Status check_saved_state_version(uint64_t version, const std::filesystem::path& 
 }
 
 Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::path& run_directory,
-                                                     HostLock& lock, StoredFds inherited,
-                                                     uint64_t unflushed_bytes) {
+                                                     HostLock& lock, StoredFds inherited) {
   std::unique_ptr<SavedState> state(new SavedState(loop, run_directory, std::move(inherited)));
   TRY(state->drop_files_of_another_version(lock));
   ASSIGN(MappedMemory::Witnesses witnesses, find_witnesses(lock, state->descriptors_));
-  ASSIGN(state->unflushed_writes_,
-         MappedMemory::open(run_directory / unflushed_file, unflushed_bytes, std::move(witnesses)));
+  ASSIGN(state->restart_record_,
+         MappedMemory::open(run_directory / restart_record_file, std::move(witnesses)));
   return state;
 }
 
 RecordFiles SavedState::records(RecordKind kind) const {
-  return RecordFiles(run_directory_ / directory_of(kind), unflushed_writes_);
+  return RecordFiles(run_directory_ / directory_of(kind), restart_record_);
 }
 
 void SavedState::end_restoring() { descriptors_.withdraw_unclaimed(FdProxy::of_this_process()); }
@@ -77,7 +79,7 @@ Status SavedState::drop_files_of_another_version(HostLock& lock) const {
   if (!records(RecordKind::exports).names().empty()) {
     spdlog::warn("another version of atsfs had exports here. Export those images again");
   }
-  for (const char* name : {directory_of(RecordKind::exports), unflushed_file}) {
+  for (const char* name : {directory_of(RecordKind::exports), restart_record_file}) {
     const fs::path path = run_directory_ / name;
     std::error_code error;
     fs::remove_all(path, error);

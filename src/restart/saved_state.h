@@ -8,7 +8,7 @@
 //
 //   The run directory, until a reboot. What must still be known after an unmount or a dead keeper.
 //   - records(): what was exported, and what each guest has seen.
-//   - unflushed_writes(): what the array may yet lose.
+//   - restart_record(): who the last daemon was. See cluster/succession.h.
 //   An older copy of the directory counts as one that has lost the latter: see mapped_memory.h.
 //
 // All of it has one version, and so have QEMU's inflight areas. A daemon reads no state of another.
@@ -44,12 +44,11 @@ class SavedState {
   // `lock` is that of the run directory, and outlives it. `inherited` is what the keeper had.
   static Result<std::unique_ptr<SavedState>> open(EventLoop& loop,
                                                   const std::filesystem::path& run_directory,
-                                                  HostLock& lock, StoredFds inherited,
-                                                  uint64_t unflushed_bytes);
+                                                  HostLock& lock, StoredFds inherited);
 
   FdStore& descriptors() { return descriptors_; }
   RecordFiles records(RecordKind kind) const;
-  LastingMemory& unflushed_writes() { return *unflushed_writes_; }
+  LastingMemory& restart_record() { return *restart_record_; }
 
   // Every front end has started, so a descriptor that none has claimed is let go.
   void end_restoring();
@@ -61,7 +60,7 @@ class SavedState {
 
   const std::filesystem::path run_directory_;
   FdStore descriptors_;
-  std::shared_ptr<MappedMemory> unflushed_writes_;
+  std::shared_ptr<MappedMemory> restart_record_;
 };
 
 }  // namespace atsfs

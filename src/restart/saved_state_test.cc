@@ -25,7 +25,7 @@ class Saved : public testing::Test {
   }
 
   std::unique_ptr<SavedState> next_daemon(StoredFds inherited = {}) {
-    return SavedState::open(loop_, directory_, *lock_, std::move(inherited), MiB).value();
+    return SavedState::open(loop_, directory_, *lock_, std::move(inherited)).value();
   }
 
   const std::filesystem::path directory_ = testing::TempDir() + fmt::format("run-{}", getpid());
@@ -46,12 +46,12 @@ TEST_F(Saved, AnotherVersionKeepsOnlyTheGuestsFiles) {
   auto state = next_daemon();
   ASSERT_TRUE(state->records(RecordKind::exports).save("export", "text"));
   ASSERT_TRUE(state->records(RecordKind::guest_files).save("guest", ""));
-  state->unflushed_writes().bytes()[0] = 1;
+  state->restart_record().bytes()[0] = 1;
   ASSERT_TRUE(lock_->set_saved_version(saved_state_version + 1));
   state = next_daemon();
   EXPECT_THAT(state->records(RecordKind::exports).names(), IsEmpty());
   EXPECT_THAT(state->records(RecordKind::guest_files).names(), ElementsAre("guest"));
-  EXPECT_EQ(state->unflushed_writes().bytes()[0], 0);
+  EXPECT_EQ(state->restart_record().bytes()[0], 0);
 }
 
 TEST_F(Saved, OnlyMemoryThatAFrontEndClaimsIsKept) {

@@ -133,12 +133,10 @@ Task<Status> OwnedRegion::overwrite(Task<Status> command, Lane lane) {
   // After a crash, a file may still own a block whose free was not durable. It never reads a
   // discarded block, but it does read its map.
   if (guard("map_block_is_freed_before_reuse")) {
-    CO_TRY(co_await journal_.durable(last_map_free_, lane));
+    CO_TRY(co_await journal_.written(last_map_free_));
   }
   Status status = co_await command;
-  // After a failure too: the part that succeeded could be sent again, over the next owner's data.
-  const bool must_flush = status ? guard("zeroing_is_flushed") : guard("failed_zeroing_is_flushed");
-  if (must_flush) CO_TRY(co_await session_.barrier(lane));
+  if (!status) CO_TRY(co_await session_.barrier(lane));  // or a power cut could yet undo half
   co_return status;
 }
 
@@ -158,7 +156,7 @@ Task<Status> OwnedRegion::write_back(bool release, Lane lane) {
   // Later records must not share this sequence, or they would pass for written.
   const Sequence reflected = last_change_;
   journal_.mark();
-  if (guard("journal_before_region")) CO_TRY(co_await journal_.durable(last_change_, lane));
+  if (guard("journal_before_region")) CO_TRY(co_await journal_.written(last_change_));
 
   auto decide = [&](RegionRecord& next) -> Result<Decision> {
     if (next.owner != session_.self() || next.tenure != tenure_) {

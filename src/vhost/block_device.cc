@@ -86,24 +86,14 @@ Task<Status> BlockDevice::serve(GuestRequest& request) {
     learn_size();
     if (request.offset + request.bytes > size_) co_return fail(Code::io, "the disk has shrunk");
   }
+  Status status = co_await disk.serve(request);
+  if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
   const bool is_change =
       request.operation == Operation::write || request.operation == Operation::discard;
-  Status status;
-  uint64_t setbacks = 0;
-  const auto may_have_been_lost = [&] {
-    return status && setbacks != disk.setbacks() && guard("unanswered_change_is_made_again");
-  };
-  do {  // once more for each resume that overtakes it
-    setbacks = disk.setbacks();
-    status = co_await disk.serve(request);
-    if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
-    if (!status || !is_change) break;
-    if (must_sync_changes()) {
-      status = co_await disk.sync_before_answer();
-    } else {
-      disk.note_unsynced_answer();
-    }
-  } while (may_have_been_lost());
+  if (status && is_change && must_sync_changes()) {
+    GuestRequest sync{.operation = Operation::sync};
+    status = co_await disk.serve(sync);
+  }
   if (!status && phase_ != Phase::leaving) complain("a request failed", status.error());
   co_return status;
 }

@@ -47,12 +47,6 @@ class Disk {
   virtual GuestDisk& guest_disk() = 0;  // always the same, and for any thread
   virtual Handle* handle() { return nullptr; }
   virtual Task<Status> serve(GuestRequest& request) = 0;  // whole sectors within size()
-
-  // One of these comes between a request's last change and the answer that it has succeeded.
-  virtual Task<Status> sync_before_answer() = 0;
-  virtual void note_unsynced_answer() {}
-  // Rises when changes may have been lost whose requests have yet to be answered.
-  virtual uint64_t setbacks() const { return 0; }
 };
 
 }  // namespace atsfs::vhost

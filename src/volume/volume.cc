@@ -14,7 +14,6 @@
 #include "volume/checkpointer.h"
 #include "volume/drain_verdict.h"
 #include "volume/grow.h"
-#include "volume/losses.h"
 #include "volume/replay.h"
 #include "volume/sweeper.h"
 
@@ -80,9 +79,7 @@ std::shared_ptr<Image> Volume::Parts::image_for(const Token& token) {
 
 Task<Status> Volume::Parts::join(HostIdentity identity) {
   context.host = tag_of_host(session.geometry(), identity.name);
-  const FindLosses compare =
-      std::bind_front(find_losses, std::ref(session), std::cref(registry), context.host);
-  CO_TRY(co_await membership.join(identity, compare));
+  CO_TRY(co_await membership.join(identity));
   context.lineage = membership.lineage();
   const Sequence first = co_await adoption.take_up();
   co_return co_await journal.start(first);

@@ -75,7 +75,6 @@ def test_a_synchronous_write_flushes_the_array(pair, here):
 
 @pytest.mark.parametrize("change", ["copy", "punch", "truncate", "open", "close"])
 def test_a_change_that_was_promised_durable_survives_a_power_cut(make_lab, change):
-    """close() promises that by itself, because the kernel does not pass syncfs on."""
     lab = make_lab(hosts=1, size="4G")
     host = lab.hosts[0]
     old, new = pattern("old", 8 * KiB), pattern("new", 8 * KiB)

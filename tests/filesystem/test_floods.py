@@ -17,7 +17,7 @@ from floods import READ, WRITE, Caller, Requests, flood, read_first_entries
 from mounted import NOBODY, GiB, KiB, MiB, allocated, fallocate, opened, pattern
 from processes import wait_until
 
-# What the map cache and the unflushed log may add is left out: these loads fill neither.
+# What the map cache may add is left out: these loads do not fill it.
 MOST_MEMORY = (256 - 38 - 32) * MiB
 MNT_FORCE = 1
 LONG_WINDOW = {"stale_window": "120s", "grace": "100s"}

@@ -24,6 +24,13 @@ def open_with_an_unflushed_write(host, program):
     return program.do("os.pwrite(f, b'O' * 4096, 0)")
 
 
+def wait_for_a_change(host, copy):
+    """Each heartbeat makes one. The witness follows the file, so it has seen the first by the second."""
+    for _ in range(2):
+        wait_until(lambda: (host.run_directory / "unflushed").read_bytes()[:8] != copy[:8], "a heartbeat")
+        copy = (host.run_directory / "unflushed").read_bytes()
+
+
 @pytest.mark.parametrize("keeper, without_guard", [
     ("lives", None), ("dies", None), ("dies", "older_run_directory_is_not_used")])
 def test_old_writes_are_not_sent_over_a_peers(new_lab, start_program, keeper, without_guard):
@@ -32,20 +39,23 @@ def test_old_writes_are_not_sent_over_a_peers(new_lab, start_program, keeper, wi
     copies = {path: path.read_bytes() for path in host.run_directory.iterdir() if path.is_file()}
     writer.do("os.fsync(f); os.close(f)")
     holder = start_program(peer).do("f = os.open('image', os.O_RDWR); os.pwrite(f, b'N' * 4096, 0); os.fsync(f)")
+    wait_for_a_change(host, copies[host.run_directory / "unflushed"])
     host.kill_daemon() if keeper == "lives" else host.kill()
     for path, content in copies.items():
         path.write_bytes(content)
     host.start()
-    assert holder.ask("os.pread(f, 1, 0)") == (b"O" if without_guard else b"N")
+    assert holder.ask("os.pread(f, 1, 0)") == b"N"
+    assert ("may be an older copy" in host.log_text()) == (not without_guard)
 
 
 @pytest.mark.parametrize("harm", [None, "an older copy", "no spare witness"])
-def test_no_fsync_vouches_for_a_write_that_was_not_sent_again(new_lab, start_program, harm):
+def test_a_guest_goes_on_with_its_writes_unless_the_run_directory_is_older(new_lab, start_program, harm):
     lab = new_lab(san_options={"no_login_attention": True})
     host = lab.hosts[0]
     writer = open_with_an_unflushed_write(host, start_program(host))
     copy = (host.run_directory / "unflushed").read_bytes()
     writer.do("os.pwrite(f, b'N' * 4096, 0)")
+    wait_for_a_change(host, copy)
     host.kill_daemon()
     lab.san.fault("power-cut", lose="everything")
     if harm == "an older copy":
@@ -65,27 +75,40 @@ def test_no_fsync_vouches_for_a_write_that_was_not_sent_again(new_lab, start_pro
     assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == b"O"
 
 
-@pytest.mark.parametrize("without_guard", [None, "keeper_holds_the_witness"])
-def test_restarts_need_no_system_v_memory(new_lab, start_program, without_guard):
-    host, = new_lab(without_guard=without_guard).hosts
+def test_restarts_need_no_system_v_memory(new_lab, start_program):
+    host, = new_lab().hosts
     writer = open_with_an_unflushed_write(host, start_program(host))
     for _ in range(2):
         remove_witness(host.run_directory)
         host.kill_daemon(RESTART).start()
-    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == ("ENOTCONN" if without_guard else b"O")
+    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == b"O"
 
 
-@pytest.mark.parametrize("has_a_spare", [True, False])
-def test_with_no_keeper_only_the_spare_vouches_for_the_run_directory(new_lab, start_program, has_a_spare):
-    host, = new_lab().hosts
+@pytest.mark.parametrize("witness, without_guard", [("spare", None), ("keeper", None), ("keeper", "keeper_holds_the_witness")])
+def test_either_witness_notices_an_older_copy(new_lab, witness, without_guard):
+    host, = new_lab(without_guard=without_guard).hosts
     remove_witness(host.run_directory)
     host.kill_daemon(RESTART).start()  # which makes another
-    open_with_an_unflushed_write(host, start_program(host))
-    host.kill()
+    copy = (host.run_directory / "unflushed").read_bytes()
+    wait_for_a_change(host, copy)
+    if witness == "keeper":
+        host.kill_daemon()
+        remove_witness(host.run_directory)
+    else:
+        host.kill()
+    (host.run_directory / "unflushed").write_bytes(copy)
+    assert ("may be an older copy" in host.start().log_text()) == (not without_guard)
+
+
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+@pytest.mark.parametrize("has_a_spare", [True, False])
+def test_a_stop_and_a_start_need_no_system_v_memory(new_lab, ending, has_a_spare):
+    host, = new_lab().hosts
+    (host.mount / "image").write_bytes(b"A")
+    getattr(host, ending)()
     if not has_a_spare:
         remove_witness(host.run_directory)
-    host.start()
-    assert ("may be an older copy" in host.log_text()) != has_a_spare
+    assert "no guest goes on" not in host.start().log_text()
 
 
 def test_a_host_that_can_make_no_system_v_memory_mounts_and_restarts(new_lab, start_program):

@@ -43,7 +43,7 @@ Task<Status> MemoryDevice::read(Sector first, Buffers into, Route) {
   co_return ok();
 }
 
-Task<Status> MemoryDevice::write(Sector first, Buffers from, Route, Label) {
+Task<Status> MemoryDevice::write(Sector first, Buffers from, Route) {
   Bytes bytes(total_bytes(from));
   gather(from, bytes);
   const Extent extent{first, bytes.size() / sector_bytes};
@@ -53,7 +53,7 @@ Task<Status> MemoryDevice::write(Sector first, Buffers from, Route, Label) {
   co_return ok();
 }
 
-Task<Status> MemoryDevice::zero(std::span<const Extent> extents, Lane, Label) {
+Task<Status> MemoryDevice::zero(std::span<const Extent> extents, Lane) {
   for (const Extent& extent : extents) {
     CO_TRY(co_await reach(extent));
     if (on_change) on_change(extent, {});

@@ -36,12 +36,11 @@ class MemoryDevice final : public Device {
   std::vector<PathState> paths() const override { return {{"memory", true}}; }
   Task<Status> refresh_info() override { return reach({}); }
   Task<Status> read(Sector first, Buffers into, Route) override;
-  Task<Status> write(Sector first, Buffers from, Route, Label) override;
-  Task<Status> zero(std::span<const Extent> extents, Lane, Label) override;
+  Task<Status> write(Sector first, Buffers from, Route) override;
+  Task<Status> zero(std::span<const Extent> extents, Lane) override;
   Task<Status> unmap(std::span<const Extent>, Lane) override { return reach({}); }
   Task<Status> flush(Lane) override { return reach({}); }
   void set_rollback_mark(RollbackMark) override {}
-  void save_writes_in(SavedWrites&) override {}
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane) override;
   Task<Status> register_key(Key key) override;

@@ -257,7 +257,7 @@ def test_write_through_guest_loses_nothing_beside_a_copy_of_its_disk(make_fleet,
     host.kill()
     fleet.lab.san.fault("power-cut", lose="everything")
     restored.kill()
-    fleet.lab.atsfs("evict", peer.mount, host.name)  # its own next daemon would send the write again
+    fleet.lab.atsfs("evict", peer.mount, host.name)
     with open(peer.mount / "copy", "rb") as image:
         assert image.read(8) == b"precious"
 

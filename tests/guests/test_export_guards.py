@@ -52,8 +52,6 @@ GUEST_TESTS = {
     "target_checks_that_rings_settled": "test_switchover_while_the_daemon_is_down and kill and True",
     "target_checks_that_source_stayed_stopped": "test_target_is_refused_once_the_source and paused-vhost",
     "target_without_rings_is_checked": "has_no_rings_yet and source and writes",
-    "unanswered_change_is_made_again": "test_a_lost_write_that_was_never_answered and False",
-    "unsynced_answer_is_recorded": "test_a_guest_that_has_stopped_writing_through",
     "waiting_export_keeps_overlays_out": "test_no_overlay_starts_on_the_fenced_host and vhost",
     "restart_record_names_its_lun": "test_a_clone_with_another_serial",
     "export_respects_local_locks": "test_second_guest_is_refused and vhost-raw-vhost",

@@ -1,4 +1,4 @@
-"""An export outlives its daemon if its unflushed writes were sent again, and nobody else wrote."""
+"""An export outlives its daemon with every write, flushed or not, if nobody else wrote."""
 
 import contextlib
 import json
@@ -11,6 +11,7 @@ from machines import IO_ERROR, MOUNT, VHOST
 from processes import wait_until
 
 WRITE = "echo unflushed | dd of=/dev/vda bs=4k conv=sync oflag=direct"
+WRITE_BESIDE = f"({WRITE} seek=1) >/dev/null 2>&1 & true"
 FLUSH = "sync /dev/vda"
 SILENT = {"no_login_attention": True}  # as Linux LIO is
 
@@ -182,7 +183,7 @@ def test_export_stays_dead_if_another_host_wrote_during_an_upgrade(make_fleet):
 
 
 @pytest.mark.parametrize("array_tells", [True, False])
-def test_a_write_that_was_lost_while_the_daemon_was_down_is_sent_again(make_fleet, array_tells):
+def test_a_write_outlasts_a_loss_of_the_cache_while_the_daemon_is_down(make_fleet, array_tells):
     fleet = make_fleet(hosts=1, san_options={"no_login_attention": not array_tells})
     machine = guest_with_an_unflushed_write(fleet)
     machine.host.kill()
@@ -203,36 +204,36 @@ def test_a_loaded_guest_outlives_kills_in_which_the_cache_is_lost(make_fleet):
     fleet.lab.check()
 
 
-@pytest.mark.parametrize("harm, reason", [
-    ("removed", "lost a file"), ("cut short", "sent again"), ("altered", "sent again")])
-def test_no_flush_vouches_for_a_write_whose_copy_is_lost(make_fleet, harm, reason):
+@pytest.mark.parametrize("harm", ["removed", "cut short", "altered"])
+def test_no_guest_goes_on_if_the_restart_record_is_lost(make_fleet, harm):
     fleet = make_fleet(hosts=1, san_options=SILENT)
     machine = guest_with_an_unflushed_write(fleet)
     machine.host.kill()
     fleet.lab.san.fault("power-cut", lose="everything")
-    copies = machine.host.run_directory / "unflushed"
-    assert stat.S_IMODE(copies.stat().st_mode) == 0o600
-    place = copies.read_bytes().index(b"unflushed")
+    record = machine.host.run_directory / "unflushed"
+    assert stat.S_IMODE(record.stat().st_mode) == 0o600
+    place = 4096  # its checksum
     if harm == "removed":
-        copies.unlink()
+        record.unlink()
     elif harm == "cut short":
-        os.truncate(copies, place)
+        os.truncate(record, place)
     else:
-        with copies.open("r+b") as file:
+        with record.open("r+b") as file:
             file.seek(place)
-            file.write(b"U")
+            file.write(b"U" * 8)
     machine.host.start()
     assert machine.attempt(FLUSH)[0] != 0
-    assert_dead(machine, reason)
+    assert_dead(machine, "lost a file")
 
 
-def test_a_kill_while_resending_after_a_lost_cache(make_fleet):
+def test_a_kill_while_writing_after_a_lost_cache(make_fleet):
     fleet = make_fleet(hosts=1)
     san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
     machine.host.pause()
     san.fault("power-cut", lose="everything")
     stall = san.fault("stall", host="h0", op="write")
     machine.host.resume()
+    machine.run(WRITE_BESIDE)
     kill_when_held(san, machine.host, stall)
     machine.host.start()
     assert_goes_on(machine)
@@ -306,7 +307,7 @@ def test_a_start_that_got_nowhere_casts_no_doubt_on_the_cache(make_fleet, op):
 
 
 @pytest.mark.parametrize("restarts_again", [False, True])
-def test_a_write_that_was_lost_while_the_daemon_was_joining_is_sent_again(make_fleet, restarts_again):
+def test_a_write_outlasts_a_loss_of_the_cache_while_the_daemon_is_joining(make_fleet, restarts_again):
     fleet = make_fleet(hosts=1)
     san, machine = fleet.lab.san, exported_guest(fleet)
     machine.run(WRITE)
@@ -331,7 +332,10 @@ def test_a_kill_while_resending_after_a_lost_connection(make_fleet, array_tells)
     fleet = make_fleet(hosts=1, san_options={"no_login_attention": not array_tells})
     san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
     stall = san.fault("stall", host="h0", op="write")
+    machine.run(WRITE_BESIDE)
+    first = san.wait_until_held()[0]["command"]
     san.fault("drop", host="h0")
+    wait_until(lambda: any(held["command"] != first for held in san.held()), "the write to be sent again")
     kill_when_held(san, machine.host, stall)
     machine.host.start()
     assert_goes_on(machine)
@@ -340,8 +344,8 @@ def test_a_kill_while_resending_after_a_lost_connection(make_fleet, array_tells)
 @pytest.mark.parametrize("power_cut", [False, True])
 @pytest.mark.parametrize("op, skip, times", [
     ("compare_and_write", 1, 1),  # it has a slot
-    ("write", 0, 1),  # it is sending the guest's write again
-    ("flush", 0, 1),  # it is flushing that
+    ("write", 0, 1),  # it is writing the map
+    ("flush", 0, 1),  # it is about to replay
     ("flush", 1, 1),  # it is replaying
     ("compare_and_write", 5, 1),  # it has recovered the last daemon, and is claiming the image
     ("compare_and_write", 5, 2),  # and the next takes the slot that showed who had done so
@@ -384,19 +388,18 @@ def test_a_restart_flushes_the_guests_writes_for_good(make_fleet):
     assert_goes_on(machine)
 
 
-def test_no_flush_vouches_for_a_write_that_the_array_would_not_take_again(make_fleet):
+def test_a_write_outlasts_a_loss_of_the_cache_though_the_array_would_not_take_it_again(make_fleet):
     fleet = make_fleet(hosts=1)
     san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
     machine.host.pause()
     san.fault("power-cut", lose="everything")
-    refusal = san.fault("medium-error", host="h0", op="write")  # so it cannot resend
+    refusal = san.fault("medium-error", host="h0", op="write")
     machine.host.resume()
-    machine.host.wait_for_rejoin()
+    assert_goes_on(machine)
     machine.host.kill()
     san.clear(refusal)
     machine.host.start()
-    assert machine.attempt(FLUSH)[0] != 0
-    assert_dead(machine, "sent again")
+    assert_goes_on(machine)
 
 
 def test_a_waiting_guest_on_a_fenced_host_is_dead_and_not_refused(make_fleet):

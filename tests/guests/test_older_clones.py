@@ -56,11 +56,11 @@ class Story:
             stranger.stop()
             time.sleep(6 * HEARTBEAT)  # until that slot's version has overtaken the real one's
 
-    def assert_guest_is_refused_and_clone_untouched(self):
+    def assert_guest_is_refused_and_clone_untouched(self, content=b"early\n"):
         assert self.machine.attempt(FLUSH)[0] != 0
         assert self.machine.export()["state"] == "dead"
         with open(self.host.mount / "disk", "rb") as image:
-            assert image.read(6) == b"early\n"
+            assert image.read(len(content)) == content
 
 
 @pytest.fixture
@@ -100,7 +100,7 @@ def test_a_clone_with_another_serial_is_refused_however_recent(story):
     identity.write_text(json.dumps(json.loads(identity.read_text()) | {"serial": 1}))
     story.lab.san.start()
     story.host.start()
-    story.assert_guest_is_refused_and_clone_untouched()
+    story.assert_guest_is_refused_and_clone_untouched(b"unflushed\n")
 
 
 @pytest.mark.parametrize("use", USES)

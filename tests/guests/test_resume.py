@@ -125,7 +125,7 @@ def test_a_guest_resumes_with_all_of_its_disks_or_with_none(make_fleet):
 
 
 @pytest.mark.parametrize("is_lost", [False, True])
-def test_unflushed_writes_of_a_killed_daemon_are_compared(make_fleet, is_lost):
+def test_unflushed_writes_outlast_a_killed_daemon_and_the_cache(make_fleet, is_lost):
     fleet = make_fleet(cache="volatile")
     lab, (host, peer) = fleet.lab, fleet.lab.hosts
     fleet.create_image(VHOST)
@@ -141,14 +141,10 @@ def test_unflushed_writes_of_a_killed_daemon_are_compared(make_fleet, is_lost):
     assert machine.attempt(FLUSH)[0] != 0
 
     done = lab.atsfs("resume", host.mount, check=False)
-    if is_lost:
-        assert done.returncode == 1 and "may have lost writes" in done.stdout
-        assert machine.attempt(FLUSH)[0] != 0
-    else:
-        assert done.returncode == 0, done.stdout
-        machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
-        host.restart()
-        machine.run(f"{WRITE.format('later')} && {FLUSH}")
+    assert done.returncode == 0, done.stdout
+    machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
+    host.restart()
+    machine.run(f"{WRITE.format('later')} && {FLUSH}")
 
 
 def lose_the_cache_and_the_slot(lab, is_killed):
@@ -158,7 +154,6 @@ def lose_the_cache_and_the_slot(lab, is_killed):
     lab.atsfs("evict", peer.mount, host.name)
     lab.san.clear()
     host.start() if is_killed else host.wait_for_rejoin()
-    assert "1 files lost writes" in host.log_text()
 
 
 def wake_writing_through(fleet):
@@ -171,7 +166,7 @@ def wake_writing_through(fleet):
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_a_lost_write_that_was_never_answered_is_made_again(make_fleet, is_killed):
+def test_a_write_whose_flush_was_never_answered_is_kept(make_fleet, is_killed):
     fleet = make_fleet(cache="volatile")
     lab, host, machine = fleet.lab, fleet.lab.hosts[0], wake_writing_through(fleet)
     lab.san.fault("stall", where="fabric", host=host.name, op="flush")
@@ -184,7 +179,7 @@ def test_a_lost_write_that_was_never_answered_is_made_again(make_fleet, is_kille
     assert "unanswered" in machine.run("dd if=/dev/vda count=1 iflag=direct | head -n 1")
 
 
-def test_a_guest_that_has_stopped_writing_through_is_refused_for_a_loss(make_fleet):
+def test_a_guest_that_has_stopped_writing_through_loses_nothing_with_the_cache(make_fleet):
     fleet = make_fleet(cache="volatile")
     lab, host, machine = fleet.lab, fleet.lab.hosts[0], wake_writing_through(fleet)
     machine.run(CACHE.format("write back"))
@@ -192,11 +187,12 @@ def test_a_guest_that_has_stopped_writing_through_is_refused_for_a_loss(make_fle
     machine.run(WRITE.format("answered"))
     lose_the_cache_and_the_slot(lab, is_killed=True)
     code, guests = resume(lab, host.mount)
-    assert code == 1 and "may have lost writes" in guests[machine.process.pid]["problem"]
+    assert code == 0, guests
+    machine.run("dd if=/dev/vda count=1 iflag=direct | grep -q answered")
 
 
 @pytest.mark.parametrize("is_taken_over", [False, True])
-def test_a_failed_flush_is_resumed_only_if_the_writes_were_sent_again(make_fleet, is_taken_over):
+def test_a_guest_whose_flush_failed_is_resumed_with_its_writes(make_fleet, is_taken_over):
     fleet = make_fleet(cache="volatile")
     lab, (host, peer) = fleet.lab, fleet.lab.hosts
     fleet.create_image(VHOST)
@@ -210,18 +206,13 @@ def test_a_failed_flush_is_resumed_only_if_the_writes_were_sent_again(make_fleet
     lab.san.clear()
     if is_taken_over:
         lab.atsfs("evict", peer.mount, host.name)
-    else:
-        lab.san.fault("power-cut", lose="everything")
+    lab.san.fault("power-cut", lose="everything")
     host.start()
     assert machine.attempt(FLUSH)[0] != 0
 
     done = lab.atsfs("resume", host.mount, check=False)
-    if is_taken_over:
-        assert done.returncode == 1 and "may have lost writes" in done.stdout
-        assert machine.attempt(FLUSH)[0] != 0
-    else:
-        assert done.returncode == 0, done.stdout
-        machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
+    assert done.returncode == 0, done.stdout
+    machine.run(f"{FLUSH} && dd if=/dev/vda count=1 iflag=direct | grep -q unflushed")
 
 
 @pytest.mark.parametrize("peer_writes", [False, True])

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from cast import comes_true, outcome, place_of_write
+from cast import outcome, place_of_write
 
 from known_issues import expect, known_issue
 from lab_host import Host
@@ -63,20 +63,6 @@ def test_a_rollback_to_just_after_the_last_heartbeat_is_noticed(cast):
         snapshot.rename(lun)
         lab.san.start()
         expect(outcome(guest, "answer = os.pread(f, 1, 0)", seconds=20) != b"A", "it read what it had overwritten")
-
-
-@known_issue("each loss of a session has all unflushed writes sent again")
-def test_a_flapping_path_does_not_stop_a_good_one(cast):
-    lab = cast.lab(hosts=1, sessions=2, grace="100s", san_options={"portals": 2})
-    guest = cast.holder(lab.hosts[0].mount / "image").do(SAVE.format("A"))
-    lab.san.fault("slow", op="flush", delay="1500ms")
-    guest.begin(SAVE.format("B") + "; " + SAVE.format("C"))
-
-    def has_answered():
-        lab.san.fault("drop", portal=2)
-        return guest.has_answered(0.6)
-
-    expect(comes_true(has_answered, 20), "the guest's fsync hangs")
 
 
 @known_issue("a page that cannot be written to one copy stops the whole journal")

@@ -4,24 +4,13 @@ import os
 import signal
 import time
 
-from cast import cut_power, outcome, peek
+from cast import outcome
 
 from known_issues import expect, known_issue
 from mounted import MiB, allocated
 
 LAG_SECONDS = 2
 SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
-
-
-@known_issue("sync and syncfs save nothing")
-def test_syncfs_saves_a_write(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
-    time.sleep(4)  # for the checkpoint, which flushes
-    writer.do("os.pwrite(f, b'B' * 4096, 0); assert libc.syncfs(f) == 0")
-    cut_power(lab, host)
-    expect(peek(peer.mount / "file") == b"B", "the write is gone")
 
 
 @known_issue("a writer does not hear of a time that a peer sets, and records a write's only once a second")

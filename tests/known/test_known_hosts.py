@@ -9,7 +9,7 @@ import pytest
 from cast import abort_mount, comes_true, fence, outcome
 
 from known_issues import expect, known_issue
-from lab_host import RESTART, Host, device_number, remove_witness
+from lab_host import RESTART, Host, device_number
 from mounted import MiB, data_ranges, opened, run
 from processes import wait_until
 
@@ -52,15 +52,6 @@ def test_a_restart_outlasts_a_damaged_first_sector(cast):
     if lab.atsfs("restart", "--check", host.mount, check=False).returncode == 0:
         host.kill_daemon(RESTART)
         expect(outlives_a_restart(host, guest), "the check passed, and the guest has lost its disk")
-
-
-@known_issue("with no keeper, only System V memory shows that the run directory is the latest")
-def test_a_stop_and_a_start_need_no_system_v_memory(cast):
-    host, = cast.lab(hosts=1).hosts
-    (host.mount / "image").write_bytes(b"A")
-    host.stop()
-    remove_witness(host.run_directory)
-    expect("no guest goes on" not in host.start().log_text(), "the run directory was not believed")
 
 
 def destroy_root_page(lab, sector):

@@ -4,11 +4,10 @@ import time
 
 import kernel_host
 from cast import comes_true, place_of_write
-from kernel_host import MAP, NAME, KernelHost, Load
+from kernel_host import MAP, NAME, KernelHost
 
 from known_issues import expect, known_issue
 from mounted import KiB, MiB
-from processes import program
 
 SAVE = "echo data > {0}/file && sync {0}/file"
 
@@ -47,34 +46,6 @@ def test_disks_that_a_stall_has_left_offline_come_back(cast):
     host.run("for state in /sys/block/sd?/device/state; do echo offline > $state; done")
     begin(host, SAVE.format("/mnt"))
     expect(ends(host), "a write hangs, although both sessions are logged in")
-
-
-@known_issue("each TASK SET FULL passes for a lost cache")
-def test_a_busy_array_does_not_starve_a_host(cast):
-    lab = array(cast, cache="volatile", latency="10ms", grace="100s", san_options={"task_set": 24},
-                format_options=["--skip-qualify"])
-    host = mapped(cast, lab)
-    assert host.start(options="--pool-blocks 8")
-    (lab.add_host().mount / "file").write_bytes(b"x" * MiB)
-    neighbour = cast.holder(lab.hosts[0].mount / "file", "os.O_RDONLY")
-    neighbour.do("def read():\n while True: os.pread(f, 4096, 0)")
-    neighbour.do("for _ in range(48): threading.Thread(target=read).start()")
-    begin(host, "dd if=/dev/zero of=/mnt/image bs=4k count=100 oflag=direct conv=fsync")
-    expect(ends(host, 20), "a hundred writes take over 20 s")
-
-
-@known_issue("a worker's failed command passes for a lost cache, and is sent again")
-def test_a_workers_read_of_a_bad_sector_fails(cast):
-    lab = array(cast, cache="volatile")
-    host = mapped(cast, lab, programs=[program("atsfs-load")])
-    assert host.start(options="--workers 2 --eager-workers")
-    host.run("truncate -s 1G /mnt/image && atsfs export /mnt/image --socket /tmp/socket")
-    load = Load(host, "vhost", [{"address": "/tmp/socket", "id": 1, "working_blocks": 1,
-                                 "pages_per_working_block": 1, "working_page_bytes": 56 * KiB}])
-    lab.san.fault("medium-error", op="read", sectors=f"{place_of_write(lab, 56 * KiB)}+1", skip=20)
-    load.begin({"a": {"images": [0], "depth": 1, "reads": 1, "flushed": 1, "limit": 21}}, 600)
-    expect(comes_true(lambda: int(host.run(f"sleep 0.5; wc -l < {load.name}.out")) >= load.steps, 15),
-           "the read is repeated for ever")
 
 
 @known_issue("a path that is busy with a reset is dropped as silent, and the reset is forgotten")

@@ -66,7 +66,7 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
     options.array.zeroing_per_mib =
         dice.spread(100us, 20ms) / (options.array.unmap_zeroes ? 40 : 1);
   }
-  options.device.unflushed_limit_bytes = dice.pick({16 * KiB, 64 * MiB, 64 * MiB});
+  (void)dice.below(3);  // for an option that is gone, so that each seed keeps its other choices
   options.mount.map_cache_bytes = dice.pick({8 * KiB, 32 * KiB, 128 * MiB});
   options.mount.pool_blocks = dice.pick({0, 1, 2, 8});
 

@@ -94,6 +94,21 @@ void Stage::populate(CheckedFile& file, uint64_t first_block, uint64_t blocks) {
   must(file.sync());
 }
 
+void Stage::leave_a_record_in_the_cache(CheckedFile& file, uint64_t offset) {
+  bool has_written = false;
+  const auto tripwires = cluster.intercept;
+  cluster.intercept = [&](Life& sender, const san::CommandView& command) {
+    if (command.operation != san::Operation::write) return san::Treatment{};
+    if (writes_metadata(command)) return san::Treatment{.lacks_fua = true};
+    has_written = true;
+    return faults.hold(sender, command.id, san::Effect::hold_reply, 1h);
+  };
+  begin(file.write(offset, page_bytes));
+  wait_until([&] { return has_written; }, "the write is sent");
+  cluster.run_for(5ms);
+  cluster.intercept = tripwires;
+}
+
 void Stage::finish(CalmOptions options) {
   tripwire.disarm();
   faults.heal();

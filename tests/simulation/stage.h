@@ -11,7 +11,7 @@ namespace atsfs::sim {
 
 // 64 blocks in regions of 4, so that space is soon reused, and a stale window of 3 s.
 ClusterOptions small_cluster(uint64_t seed, size_t hosts);
-// Two hosts, and a protected cache, without which workers do not write.
+// Two hosts, and a protected cache.
 ClusterOptions with_workers(uint64_t seed, uint8_t workers = 1);
 // Sizes the LUN for exactly so many regions.
 void fit_array(ClusterOptions& options, uint64_t regions);
@@ -43,6 +43,9 @@ class Stage {
   void populate(CheckedFile& file, uint64_t first_block, uint64_t blocks);
 
   // Ends all faults, and runs the calm phase.
+  // Begins a first write whose record stays in the array's cache, as an older version's would. The
+  // write is never answered, so it is owed to nobody.
+  void leave_a_record_in_the_cache(CheckedFile& file, uint64_t offset);
   void finish(CalmOptions options = {.fill = true});
 
   SimulatedCluster cluster;

@@ -558,9 +558,8 @@ def test_a_fenced_daemon_rejoins_only_after_its_writes_are_back(mounted, without
     assert bool(landed(events_since(lab, start))) == bool(without_guard)
 
 
-@pytest.mark.parametrize("notice, without_guard", [
-    ("eaten", ""), ("never sent", ""), ("never sent", "kernel_logins_are_noticed")])
-def test_a_lost_cache_is_noticed_without_its_notice(mounted, notice, without_guard):
+@pytest.mark.parametrize("notice, without_guard", [("eaten", ""), ("never sent", ""), ("never sent", "changes_carry_fua")])
+def test_a_cache_that_is_lost_without_its_notice_takes_no_write_with_it(mounted, notice, without_guard):
     lab, host = mounted(without_guard, audit="all", no_login_attention=notice == "never sent")
     pause_with_an_unflushed_write(lab, host)
     start = end_of_audit(lab)

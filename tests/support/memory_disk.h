@@ -66,7 +66,6 @@ class MemoryDisk final : public vhost::Disk {
     if (request.operation == Operation::sync) return sync();
     return zero(request.offset, request.bytes, request.zero_mode);
   }
-  Task<Status> sync_before_answer() override { return sync(); }
 
  private:
   class HalfOnWorkers final : public GuestDisk {

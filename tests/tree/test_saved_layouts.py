@@ -21,7 +21,6 @@ VERSION = "src/restart/saved_state_version.cc"
 # By a file that uses them. Each brings along the types that it contains.
 TYPES = {
     "cluster/succession.cc": ["Succession::RestartRecord"],
-    "device/saved_writes.cc": ["SavedWrites::Header", "SavedWrites::Ends", "ResendPolicy"],
     "export/disk_state.cc": ["vhost::DiskState"],
     "restart/kept_records.cc": ["(anonymous namespace)::Entry"],
     "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer", "fuse::KeptRequests::EverUsed"],
@@ -32,9 +31,7 @@ TYPES = {
 }
 # What no type shows: places in a file, the order of an encoding, the keys of JSON, who saves what.
 TEXTS = {
-    "device/lasting_memory.h": r"\b(?:always_backed_bytes|bytes) = [^;]+",
-    "device/saved_writes.h": r"\bbytes_left_to_owner = [^;]+",
-    "device/saved_writes.cc": r"constexpr uint64_t (?:bytes|offset) = [^;]+|words\[\] = [^;]+",
+    "device/lasting_memory.h": r"\b(?:size|bytes) = [^;]+",
     "lease/token.h": r"\bcodec\([^;]+",
     "export/export_record.cc": r'(?<=\{)"\w+"(?=,)|(?<=json\[)"\w+"(?=\] =)',
     "fuse/kept_mount.cc": r"\b\w+_bytes = [^;]+",

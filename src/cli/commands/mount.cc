@@ -151,9 +151,8 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
              const fs::path& run_directory, HostLock& lock) {
   EventLoop loop;
   ASSIGN(const std::unique_ptr<SavedState> saved_state,
-         SavedState::open(loop, run_directory, lock, mount.take_stored_fds(),
-                          daemon_options.device.device.unflushed_limit_bytes));
-  daemon_options.mount.memory = &saved_state->unflushed_writes();
+         SavedState::open(loop, run_directory, lock, mount.take_stored_fds()));
+  daemon_options.mount.memory = &saved_state->restart_record();
   fuse::ExportedFiles exported_files(options.subtype);
   Daemon daemon(loop, daemon_options, *saved_state);
   daemon.add_service(vhost::make_export_service(daemon, exported_files));
@@ -296,9 +295,8 @@ Action define(CLI::App& app) {
          "up to 512G; 0 if zeros take up space on the array)")
       ->type_name("SIZE")
       ->envname("ATSFS_ZERO_AHEAD");
-  app.add_option(
-         "--run-directory", options->run_directory,
-         "For this host's lock, exports and unflushed writes; in RAM (one under /run/atsfs)")
+  app.add_option("--run-directory", options->run_directory,
+                 "For this host's lock, exports and restart record; in RAM (one under /run/atsfs)")
       ->type_name("DIRECTORY");
   add_duration_option(
       app, "--restart-wait", options->keeper.patience,

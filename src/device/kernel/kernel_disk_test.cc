@@ -134,11 +134,8 @@ TEST_F(KernelDiskTest, ALockHasOneHolder) {
   EXPECT_EQ(second.try_to_take(), true);
 }
 
-TEST_F(KernelDiskTest, OnlyAFailureThatWeDidNotSeeIsNews) {
+TEST_F(KernelDiskTest, AFailureIsNewsOnce) {
   NoticeWatch& seen = settled_watch();
-  count_failures(1);
-  seen.explain_failure(seen.round());
-  EXPECT_FALSE(seen.has_news());
   count_failures(2);
   EXPECT_TRUE(seen.has_news());
   EXPECT_FALSE(seen.has_news());
@@ -150,32 +147,17 @@ TEST_F(KernelDiskTest, OnlyAFailureThatWeDidNotSeeIsNews) {
 #endif
 }
 
-TEST_F(KernelDiskTest, AWorkerSeesNewsUntilItsRoundIsRenewed) {
-  NoticeWatch& seen = settled_watch();
-  const uint64_t round = seen.round();
-  EXPECT_FALSE(seen.has_news_since(round));
-  count_failures(1);
-  EXPECT_TRUE(seen.has_news_since(round));
-  EXPECT_TRUE(seen.has_news());
-  EXPECT_TRUE(seen.has_news_since(round));
-  EXPECT_FALSE(seen.has_news_since(seen.round()));
-}
-
-TEST_F(KernelDiskTest, OurOwnLateFailureDoesNotHideAnother) {
-  NoticeWatch& seen = settled_watch();
-  uint64_t sent_in = seen.round();
-  count_failures(1);  // ours, and its reply is still on its way
-  EXPECT_TRUE(seen.has_news());
-  count_failures(2);
-  seen.explain_failure(sent_in);
-  EXPECT_TRUE(seen.has_news());
-}
-
 TEST_F(KernelDiskTest, ALoginByTheKernelIsNews) {
   NoticeWatch& seen = settled_watch();
   put("sys/class/iscsi_connection/connection2:0/local_port", "40001");
   EXPECT_TRUE(seen.has_news());
   EXPECT_FALSE(seen.has_news());
+#ifdef ATSFS_TEST_HOOKS
+  remove_guard("kernel_logins_are_noticed");
+  put("sys/class/iscsi_connection/connection2:0/local_port", "40002");
+  EXPECT_FALSE(seen.has_news());
+  remove_guard("");
+#endif
 }
 
 TEST(PassThroughTest, OnlyTheArraysOwnAnswerEndsACommand) {
@@ -193,7 +175,7 @@ TEST(PassThroughTest, OnlyTheArraysOwnAnswerEndsACommand) {
   EXPECT_EQ(decode(0x02, 0).outcome, Outcome::lost);
   EXPECT_EQ(decode(0x02, 0x10, {0x72, 0x0E, 0x1D, 0}).sense.key, 0x0E);
   EXPECT_EQ(decode(0x02, 0, {0xF0, 0, 6, 0, 0, 0, 0, 10, 0, 0, 0, 0, 0x29, 1}).sense.code, 0x2901);
-  // A deferred error means that an acknowledged write is gone. Only a lost path has it sent again.
+  // A deferred error means that a write is gone. It is sent again if it still awaits its flush.
   EXPECT_EQ(decode(0x02, 0, {0xF1, 0, 3, 0, 0, 0, 0, 10, 0, 0, 0, 0, 0x0C, 0}).outcome,
             Outcome::lost);
   EXPECT_EQ(decode(0x02, 0, {0x73, 0x03, 0x0C, 0}).outcome, Outcome::lost);

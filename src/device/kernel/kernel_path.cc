@@ -73,8 +73,8 @@ Task<Status> KernelPath::connect() {
     CO_TRY(co_await end_failed_changes(opening));
     if (attempt != attempt_) co_return no_answer();
   }
-  if (lock_) watch_ = std::make_shared<NoticeWatch>(opening->found);
-  session_ = std::make_shared<KernelSession>(std::move(opening), watch_);
+  if (lock_) watch_.emplace(opening->found);
+  session_ = std::make_shared<KernelSession>(std::move(opening));
   TimerId timer = loop_.schedule(patience_, [this] { disconnect(); });
   Status status = co_await probe();
   loop_.cancel(timer);
@@ -209,13 +209,7 @@ Task<Reply> KernelPath::execute(const Command& command) {
 Task<Reply> KernelPath::send(const Command& command) {
   const std::shared_ptr<KernelSession> session = session_;
   if (!session) co_return {Outcome::lost};
-  const uint64_t round = session->round();
-  const Reply reply = co_await session->execute(loop_, command);
-  bool is_plain_failure =
-      reply.outcome == Outcome::reservation_conflict ||
-      (reply.outcome == Outcome::check_condition && !scsi::is_unit_attention(reply));
-  if (is_plain_failure && watch_ && session == session_) watch_->explain_failure(round);
-  co_return reply;
+  co_return co_await session->execute(loop_, command);
 }
 
 Task<Reply> KernelPath::reset_unit() {

@@ -8,6 +8,7 @@
 
 #include "device/kernel/blocking_calls.h"
 #include "device/kernel/kernel_session.h"
+#include "device/kernel/notice_watch.h"
 
 namespace atsfs {
 
@@ -52,7 +53,7 @@ class KernelPath final : public Path {
 
   std::weak_ptr<OpenDisk> opening_;  // the last, which lives while the kernel has a command of it
   std::shared_ptr<KernelSession> session_;
-  std::shared_ptr<NoticeWatch> watch_;
+  std::optional<NoticeWatch> watch_;
   BlockingCalls calls_;
   bool connected_ = false, retired_ = false, is_gone_ = false;
   uint64_t attempt_ = 0;  // every disconnect() begins a new one

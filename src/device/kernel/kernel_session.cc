@@ -156,8 +156,4 @@ void KernelSession::end_reset() {
   end_if_due();
 }
 
-bool KernelSession::may_have_missed_a_notice(uint64_t since_round) const {
-  return watch_ && watch_->has_news_since(since_round);
-}
-
 }  // namespace atsfs

@@ -16,7 +16,7 @@
 
 #include "base/event_loop.h"
 #include "device/kernel/crew.h"
-#include "device/kernel/notice_watch.h"
+#include "device/kernel/kernel_disk.h"
 #include "device/kernel/path_lock.h"
 #include "device/scsi/shared_session.h"
 
@@ -36,9 +36,7 @@ struct OpenDisk {
 class KernelSession final : public SharedSession,
                             public std::enable_shared_from_this<KernelSession> {
  public:
-  // Only the holder of the path's lock has a watch.
-  KernelSession(std::shared_ptr<OpenDisk> disk, std::shared_ptr<const NoticeWatch> watch)
-      : watch_(std::move(watch)), disk_(std::move(disk)) {}
+  explicit KernelSession(std::shared_ptr<OpenDisk> disk) : disk_(std::move(disk)) {}
 
   // As Path::execute(), on the thread of `here`.
   Task<Reply> execute(EventLoop& here, const Command& command);
@@ -51,8 +49,6 @@ class KernelSession final : public SharedSession,
   void end_reset();
 
   Task<Reply> execute_on_worker(Runtime& worker, const Command& command) override;  // an EventLoop
-  uint64_t round() const override { return watch_ ? watch_->round() : 0; }
-  bool may_have_missed_a_notice(uint64_t since_round) const override;
 
  private:
   class Call;
@@ -63,7 +59,6 @@ class KernelSession final : public SharedSession,
   void end_if_due();
   void lose_all();
 
-  const std::shared_ptr<const NoticeWatch> watch_;
   std::atomic<bool> has_ended_ = false;
   std::atomic<int> refusal_ = 0;
 

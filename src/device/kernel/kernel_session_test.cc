@@ -30,7 +30,7 @@ Task<> write_until_lost(EventLoop& loop, KernelSession& session, std::atomic<int
 TEST(KernelSession, ACommandThatTheCoreLosesEndsItForEveryWorker) {
   std::shared_ptr<OpenDisk> disk = open_null();
   const std::weak_ptr<OpenDisk> locks = disk;
-  const auto session = std::make_shared<KernelSession>(std::move(disk), nullptr);
+  const auto session = std::make_shared<KernelSession>(std::move(disk));
   std::atomic<int> replies = 0;
   std::vector<std::jthread> workers;
   while (workers.size() < 3) {
@@ -60,7 +60,7 @@ TEST(KernelSession, WhatARingMayNotSendGoesByAThread) {
     std::shared_ptr<OpenDisk> disk = open_null();
     disk->bsg = FileDescriptor(open(node, O_RDONLY | O_CLOEXEC));
     ASSERT_TRUE(disk->bsg) << node;
-    const auto session = std::make_shared<KernelSession>(std::move(disk), nullptr);
+    const auto session = std::make_shared<KernelSession>(std::move(disk));
     EventLoop loop;
     std::atomic<int> replies = 0;
     loop.run(write_until_lost(loop, *session, replies));
@@ -83,7 +83,7 @@ Task<> wait_for_refusal(EventLoop& loop, KernelSession& session) {
 
 TEST(KernelSession, ALossIsNotToldWhileOurResetIsUnderWay) {
   EventLoop loop;
-  const auto session = std::make_shared<KernelSession>(open_null(), nullptr);
+  const auto session = std::make_shared<KernelSession>(open_null());
   session->begin_reset();
   bool has_returned = false;
   TaskGroup probing(loop);

@@ -26,30 +26,14 @@ std::optional<NoticeWatch::Trace> NoticeWatch::look() const {
   return Trace{*failures, read_number(port_file_).value_or(0)};
 }
 
-void NoticeWatch::explain_failure(uint64_t sent_in_round) {
-  std::scoped_lock lock(mutex_);
-  if (sent_in_round == round_) ++expected_.failures;
-}
-
 bool NoticeWatch::has_news() {
   const std::optional<Trace> seen = look();
   Trace found = seen.value_or(Trace{});
   if (!guard("kernel_failures_are_counted")) found.failures = expected_.failures;
   if (!guard("kernel_logins_are_noticed")) found.port = expected_.port;
   if (seen && found == expected_) return false;
-  std::scoped_lock lock(mutex_);
   expected_ = found;
-  ++round_;
   return true;
-}
-
-// The look comes last, or a failure of ours that is explained meanwhile could hide another.
-bool NoticeWatch::has_news_since(uint64_t round) const {
-  std::unique_lock lock(mutex_);
-  const Trace expected = expected_;
-  if (round != round_) return true;
-  lock.unlock();
-  return look() != expected;
 }
 
 }  // namespace atsfs

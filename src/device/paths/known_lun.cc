@@ -32,7 +32,7 @@ void KnownLun::trust_preemption_on(uint64_t fingerprint) {
 void KnownLun::adopt(LunTraits traits) {
   ATSFS_ASSERT(identity_.has_value());
   if (traits.sectors == 0) traits.sectors = traits_.sectors;
-  // A cache that has been seen once may hold our writes still.
+  // A cache that has been seen once may still hold what a failed write has left.
   if (!traits.write_cache || traits_.write_cache == true) traits.write_cache = traits_.write_cache;
   if (guard("commands_are_cut_between_pages")) traits.round_limits_to_pages();
   traits_ = traits;

@@ -15,14 +15,13 @@ class KnownLun {
 
   // The first path to log in says which LUN this is, and every later login must agree.
   Status check_identity(const LunIdentity& identity);
-  // From now on there is a write cache, whatever the array says.
-  void rely_on_cache() { traits_.write_cache = true; }
   // Adds what a path has just read to what was known.
   void adopt(LunTraits traits);
   void set_size(uint64_t sectors) { info_.sectors = traits_.sectors = sectors; }
   // See LunTraits. What they give up is tried again after the next login.
   bool lower_after_transfer(uint64_t sectors) { return traits_.lower_after_transfer(sectors); }
   bool lower_after_zeroing(Zeroing rejected, uint64_t sectors);
+  void do_without_fua() { traits_.force_unit_access = false; }
   void trust_preemption_on(uint64_t fingerprint);
   void set_rollback_mark(RollbackMark rollback_mark) { rollback_mark_ = std::move(rollback_mark); }
   void note_reset() { ++info_.resets_noticed; }

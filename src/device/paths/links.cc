@@ -20,10 +20,10 @@ bool aborts_commands(const Command& command) {
 
 }  // namespace
 
-Links::Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> disturbed)
+Links::Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> came_up)
     : runtime_(runtime),
       lun_(lun),
-      disturbed_(std::move(disturbed)),
+      came_up_(std::move(came_up)),
       paths_(sessions.paths.size()),
       extras_(sessions.extra.size()) {
   ATSFS_ASSERT(paths_ > 0 && paths_ + extras_ <= max_paths);
@@ -194,6 +194,7 @@ void Links::heed_workers_notice(Link& link) {
 }
 
 void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
+  if (reply.outcome == Outcome::lost && reply.sense.key != 0) note_failed_write_out();  // perhaps
   if (reply.outcome == Outcome::lost) return drop(link, session, "the connection was lost");
   link.traffic.note_answer(tick_);
   if (scsi::is_power_on_notice(reply)) suspect_lost_cache();
@@ -213,7 +214,6 @@ void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
-  if (lun_.info().volatile_cache && link.path().may_have_missed_a_notice()) suspect_lost_cache();
 }
 
 void Links::note_news_of_ports() {
@@ -250,7 +250,8 @@ void Links::put_to_use(Link& link) {
     link.sharing.session = link.path().share_with(*worker);
   }
   if (link.sharing.session) link.sharing.notices_heeded = link.sharing.session->notices();
-  disturbed_();
+  suspect_lost_cache();
+  came_up_();
 }
 
 void Links::put_away(Link& link) {
@@ -263,8 +264,12 @@ void Links::put_away(Link& link) {
 
 bool Links::is_any_usable() const { return std::ranges::any_of(links_, &Link::is_usable); }
 
-void Links::suspect_lost_cache() {
-  if (!ended_) disturbed_();
+Disturbances Links::disturbances() {
+  for (Link& link : links_) {
+    if (link.path().may_have_missed_a_notice() && guard("missed_notice_disturbs"))
+      suspect_lost_cache();
+  }
+  return disturbances_;
 }
 
 // At once: a path that is carrying a reset of ours stays in use, and could carry a flush.
@@ -296,7 +301,7 @@ void Links::drop(Link& link, LoginNumber session, std::string_view why) {
   const bool is_expected = was_reset && !lun_.info().preemption_drains;
   spdlog::log(is_expected ? spdlog::level::info : spdlog::level::warn, "path {} is down: {}",
               link.path().name(), why);
-  disturbed_();
+  suspect_lost_cache();
   changed_.notify_all();
 }
 

@@ -2,8 +2,8 @@
 // reply that leaves a session in doubt takes it out of use. The first sessions are each path's own,
 // the extra ones take those paths in turn, and paths that turn up later come last.
 //
-// Invariant: `disturbed` is called, before any later command is sent, at each event in which the
-// array may have lost its cache.
+// Invariant: disturbances() counts each event in which the array may have lost its cache, before
+// any later reply is handed on.
 #pragma once
 
 #include <deque>
@@ -18,9 +18,17 @@
 
 namespace atsfs {
 
+struct Disturbances {
+  uint64_t losses = 0;    // the array may have lost its cache
+  uint64_t failures = 0;  // or have failed to write some of it out
+
+  bool operator==(const Disturbances&) const = default;
+};
+
 class Links {
  public:
-  Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> disturbed);
+  // `came_up` is called when a link has, before any command is sent there.
+  Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> came_up);
 
   std::span<Link> all() { return links_; }
   size_t count() const { return links_.size(); }
@@ -58,7 +66,9 @@ class Links {
   Duration login_time() const { return login_time_; }
   void note_login_time(Duration took) { login_time_ = took; }
 
-  void suspect_lost_cache();
+  Disturbances disturbances();  // so far
+  void suspect_lost_cache() { ++disturbances_.losses; }
+  void note_failed_write_out() { ++disturbances_.failures; }
   void note_reset(Link& link, LoginNumber session);  // by anyone, and heard of there
   void set_port_state(Link& link, PortState state);
   void put_to_use(Link& link);
@@ -89,7 +99,8 @@ class Links {
 
   Runtime& runtime_;
   KnownLun& lun_;
-  const std::function<void()> disturbed_;
+  const std::function<void()> came_up_;
+  Disturbances disturbances_;
   std::vector<Link> links_;  // never moved
   const size_t paths_, extras_;
   size_t most_paths_ = paths_;

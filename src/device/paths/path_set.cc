@@ -43,14 +43,14 @@ bool has_failed_in_array(const Reply& reply) {
 }  // namespace
 
 PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const DeviceOptions& options,
-                 std::function<void()> disturbed)
+                 std::function<void()> came_up)
     : runtime_(runtime),
       lun_(lun),
       workers_(sessions.workers),
       commands_paths_(std::move(sessions.of_commands)),
       source_(std::move(sessions.source)),
       workers_share_all_paths_(sessions.workers_share_all_paths),
-      links_(runtime, std::move(sessions), lun, std::move(disturbed)),
+      links_(runtime, std::move(sessions), lun, std::move(came_up)),
       tasks_(runtime),
       shared_keys_(runtime, links_, options),
       registration_(runtime, links_, shared_keys_),
@@ -183,8 +183,7 @@ bool PathSet::may_carry_changes(const Link& link) const {
          link.traffic.waiting_for_quiet == 0;
 }
 
-bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
-  bool has_lent = false;
+void PathSet::lend(uint64_t max_bytes, bool with_writes) {
   for (Link& link : links_.all()) {
     if (!link.sharing.loan) continue;
     if (!may_carry_changes(link)) {
@@ -192,15 +191,8 @@ bool PathSet::lend(uint64_t max_bytes, bool with_writes) {
       continue;
     }
     if (guard("lent_path_is_named_until_dead")) link.note_change();
-    link.sharing.loan->lend({link.session(), link.sharing.session, max_bytes, with_writes,
-                             link.sharing.notices_heeded, link.sharing.session->round()});
-    has_lent = true;
+    link.sharing.loan->lend({link.session(), link.sharing.session, max_bytes, with_writes});
   }
-  return has_lent;
-}
-
-void PathSet::recall_loans() {
-  for (Link& link : links_.all()) link.sharing.recall_loan();
 }
 
 // As send() would, but the sending again is left to the caller.
@@ -325,22 +317,6 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
   }
   CO_TRY(links_.check_not_ended());
   co_return present;
-}
-
-Task<Status> PathSet::look_for_a_rollback() {
-  const std::optional<RollbackMark> mark = lun_.rollback_mark();  // as it was before the read
-  auto is_kernels = [](const Link& link) { return !link.path().can_end_commands(); };
-  if (!mark || std::ranges::none_of(links_.all(), is_kernels) ||
-      !guard("resend_looks_for_a_rollback")) {
-    co_return ok();
-  }
-  SectorBytes bytes{};
-  const iovec into = as_iovec(bytes);
-  CO_ASSIGN(const Reply reply, co_await send(scsi::read(mark->sector, {&into, 1})));
-  if (reply.outcome == Outcome::good && mark->has_gone_back(bytes)) {
-    end(std::string(lun_has_gone_back));
-  }
-  co_return check_not_ended();
 }
 
 Task<> PathSet::wait_until_dead(Link& link, LoginNumber session) {

@@ -19,9 +19,9 @@ namespace atsfs {
 
 class PathSet {
  public:
-  // `disturbed` is as for Links.
+  // `came_up` is as for Links.
   PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const DeviceOptions& options,
-          std::function<void()> disturbed);
+          std::function<void()> came_up);
 
   Task<Status> open();
   void end(std::string reason) { links_.end(std::move(reason)); }
@@ -48,15 +48,12 @@ class PathSet {
   void hold_changes_after(Instant time);
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();
-  // The kernel logs in again unseen, so its paths may lead to an older LUN without having come up.
-  Task<Status> look_for_a_rollback();
 
   size_t workers() const { return workers_.size(); }
   Channel& channel(ThreadId worker) { return channels_.at(worker.value - 1); }
   bool has_session(ThreadId worker);
-  // Lends the workers their sessions, if those may carry changes. False if none may.
-  bool lend(uint64_t max_bytes, bool with_writes);
-  void recall_loans();
+  // Lends the workers their sessions, if those may carry changes.
+  void lend(uint64_t max_bytes, bool with_writes);
   Signal& changed() { return links_.changed(); }
 
  private:

@@ -36,13 +36,8 @@ void SessionLoan::set_tick(uint64_t tick) {
   tick_ = tick;
 }
 
-bool SessionLoan::stands() const {
-  if (!terms_) return false;
-  return terms_->notices_heeded == terms_->shared->notices() || !guard("notice_ends_the_loan");
-}
-
 bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
-  return stands() && bytes <= terms_->max_bytes && (terms_->includes_writes || !is_write);
+  return terms_ && bytes <= terms_->max_bytes && (terms_->includes_writes || !is_write);
 }
 
 bool SessionLoan::takes(uint64_t bytes, bool is_write) const {
@@ -59,8 +54,7 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
   ++outstanding_by_tick_[tick_];
   ++outstanding_;
   outstanding_bytes_ += bytes;
-  const auto round = terms_->includes_writes ? std::nullopt : std::optional(terms_->round);
-  return Sending{loan_, tick_, bytes, round, terms_->session, terms_->shared};
+  return Sending{loan_, tick_, bytes, terms_->session, terms_->shared};
 }
 
 bool SessionLoan::end(const Sending& sending, const Reply& reply) {
@@ -71,8 +65,7 @@ bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   --outstanding_;
   outstanding_bytes_ -= sending.bytes;
   has_answered_ |= reply.outcome != Outcome::lost;
-  const bool is_same_loan = sending.loan == loan_ && stands();
-  return is_same_loan || !guard("reply_needs_the_same_loan");
+  return sending.loan == loan_;
 }
 
 Task<bool> SessionLoan::send(Runtime& worker, Command command) {
@@ -88,9 +81,7 @@ Task<bool> SessionLoan::send(Runtime& worker, Command command) {
   --senders_;
   turn.end(reply);
   const bool loan_stands = end(*sending, reply);
-  const bool may_be_stale = sending->round && guard("worker_looks_for_a_missed_notice") &&
-                            sending->shared->may_have_missed_a_notice(*sending->round);
-  if (reply.outcome == Outcome::good && !may_be_stale) co_return loan_stands;
+  if (reply.outcome == Outcome::good) co_return loan_stands;
   reached("worker_met_trouble");
   if (guard("core_settles_a_workers_command")) {
     co_await run_on(core_, worker, [&] { return settle_(command, reply, sending->session); });

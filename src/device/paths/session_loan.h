@@ -1,12 +1,8 @@
-// The core lets workers share one of its Links, for one session and for as long as nothing disturbs
-// the array. Every thread uses it.
+// The core lets workers share one of its Links, for one session. Every thread uses it.
 //
 // Invariants:
 // - A command counts only if the loan under which it was sent still stands when its reply comes.
-// - No loan stands while a notice has arrived that the core has not heeded.
 // - Any reply but a good one goes to the core, and the caller waits until that has settled it.
-// - So does a good one, if the array has a cache and another program may have been told of its
-// loss.
 #pragma once
 
 #include <functional>
@@ -29,8 +25,6 @@ class SessionLoan {
     std::shared_ptr<SharedSession> shared;
     uint64_t max_bytes = 0;
     bool includes_writes = false;
-    uint64_t notices_heeded = 0;
-    uint64_t round = 0;  // see SharedSession
 
     bool operator==(const Terms&) const = default;
   };
@@ -62,13 +56,11 @@ class SessionLoan {
  private:
   struct Sending {
     uint64_t loan, tick, bytes;
-    std::optional<uint64_t> round;  // if there is a cache to lose
     LoginNumber session;
     std::shared_ptr<SharedSession> shared;
   };
 
   // Under the lock.
-  bool stands() const;
   bool allows(uint64_t bytes, bool is_write) const;
 
   std::optional<Sending> begin(const Command& command);

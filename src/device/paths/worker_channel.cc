@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hooks.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
@@ -35,7 +36,9 @@ Task<bool> WorkerChannel::read(Sector first, Buffers into) {
 }
 
 Task<bool> WorkerChannel::write(Sector first, Buffers from) {
-  return choose().send(worker_, scsi::write(first, from));
+  Command command = scsi::write(first, from);
+  scsi::set_fua(command, guard("workers_writes_carry_fua"));
+  return choose().send(worker_, command);
 }
 
 }  // namespace atsfs

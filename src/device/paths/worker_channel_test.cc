@@ -11,31 +11,25 @@ struct FakeSession : SharedSession {
     co_await worker.sleep(delay);
     co_return Reply{};
   }
-  bool may_have_missed_a_notice(uint64_t) const override { return has_news; }
 
   Duration delay = 1ms;
   int commands = 0;
-  bool has_news = false;
 };
 
 // One worker with two paths.
 struct Rig {
   struct Lent {
     explicit Lent(Runtime& core) : loan(core, window, std::bind_front(&Lent::settle, this)) {}
-    Task<> settle(const Command&, Reply, LoginNumber) {
-      ++settled;
-      co_return;
-    }
+    Task<> settle(const Command&, Reply, LoginNumber) { co_return; }
 
     std::shared_ptr<FakeSession> session = std::make_shared<FakeSession>();
     Window window;
     SessionLoan loan;
-    int settled = 0;
   };
 
-  explicit Rig(bool with_writes = true) {
+  Rig() {
     for (Lent* path : {&first, &second}) {
-      path->loan.lend({LoginNumber{1}, path->session, MiB, with_writes});
+      path->loan.lend({LoginNumber{1}, path->session, MiB, true});
       channel.add(path->loan);
     }
   }
@@ -81,16 +75,6 @@ TEST(WorkerChannel, ARecalledPathGetsNone) {
   EXPECT_EQ(rig.first.session->commands, 0);
   rig.second.loan.recall();
   EXPECT_FALSE(rig.channel.takes_reads(sector_bytes));
-}
-
-// The read may have found a sector as it was before a write that the array has lost.
-TEST(WorkerChannel, AReadDoesNotCountIfAnotherProgramMayHaveHeardOfALostCache) {
-  expect_guarded("worker_looks_for_a_missed_notice", [] {
-    Rig rig(false);
-    rig.first.session->has_news = true;
-    rig.read(1, 2);
-    return rig.succeeded == 1 && rig.first.settled == 1;
-  });
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ Reply from_sense(std::span<const uint8_t> sense) {
   const bool is_fixed = format == fixed_format;
   const size_t key_at = is_fixed ? 2 : 1;
   // The rest are deferred errors, which are about an earlier write, and sense that cannot be read
-  // and so may have been one. Losing the session gets the unflushed writes sent again.
+  // and so may have been one. That write is sent again, if it still waits for its flush.
   if ((!is_fixed && format != descriptor_format) || sense.size() <= key_at) {
     return {Outcome::lost, internal_target_failure};
   }

@@ -100,6 +100,15 @@ Command write(Sector first, Buffers from) {
   return command;
 }
 
+bool has_fua_bit(const Command& command) {
+  return command.cdb[0] == write_16 || command.cdb[0] == compare_and_write_16;
+}
+
+void set_fua(Command& command, bool is_on) {
+  ATSFS_ASSERT(has_fua_bit(command));
+  command.cdb[1] = is_on ? 0x08 : 0;
+}
+
 Command write_zeros(Extent extent, bool may_unmap) {
   static const SectorBytes zeros{};
   static const iovec piece = as_iovec(zeros);

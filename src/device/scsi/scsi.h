@@ -46,6 +46,8 @@ enum class ReservationAction : uint8_t {
 Command test_unit_ready();
 Command read(Sector first, Buffers into);
 Command write(Sector first, Buffers from);
+bool has_fua_bit(const Command& command);  // WRITE SAME and UNMAP have none
+void set_fua(Command& command, bool is_on);
 Command synchronize_cache();
 Command write_zeros(Extent extent, bool may_unmap);  // WRITE SAME
 OwnedCommand unmap(std::span<const Extent> extents);

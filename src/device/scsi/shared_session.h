@@ -20,10 +20,6 @@ class SharedSession {
   // As Path::execute(), on the worker's thread.
   virtual Task<Reply> execute_on_worker(Runtime& worker, const Command& command) = 0;
 
-  // As Path::may_have_missed_a_notice(), from any thread. A round ends when that returns true.
-  virtual uint64_t round() const { return 0; }
-  virtual bool may_have_missed_a_notice(uint64_t /*since_round*/) const { return false; }
-
   // From any thread. Only notices that leave the session in doubt count.
   uint64_t notices() const { return notices_; }
   Reply last_notice() const { return {Outcome::check_condition, last_notice_}; }

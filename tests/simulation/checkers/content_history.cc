@@ -21,8 +21,6 @@ bool is_owed(const Edit& edit, const Reader& reader) {
   if (edit.published.time + reader.lag < start.time) return true;
   if (reader.waits && edit.synced < start && edit.synced.time + reader.lag < start.time)
     return true;
-  if (edit.author->saw_power_cut && std::min(edit.synced, edit.author->continued) > start)
-    return false;
   if (reader.leased || edit.author->recovered < reader.opened) return true;
   return reader.writers_well && edit.when.ended.time + reader.lag < start.time;
 }

@@ -3,8 +3,7 @@
 // A byte may come from any change that began before the read ended, unless a later change to it
 // is owed to the reader. A change that succeeded is owed:
 // - to its own host;
-// - to a holder of a lease, if it was synced, the array has kept its cache, or a restarted daemon
-//   has vouched for it (P1, P4);
+// - to a holder of a lease, synced or not, whatever became of the array's cache (P1, P4);
 // - to a handle that is open for writing, once it was synced (P4);
 // - to anyone who opens the file after it was published, or reads long enough after that (P10).
 #pragma once

@@ -35,14 +35,13 @@ class Histories : public testing::Test {
   ContentHistory content{"file"};
 };
 
-TEST_F(Histories, APowerCutExcusesOnlyWhatWasNotSynced) {
+TEST_F(Histories, ATakeoverExcusesNoWriteThatWasAnswered) {
   Edit &older = write(1), &synced = write(2);
   content.note_synced(writer, interval());
   Edit& unsynced = write(3);
-  writer.saw_power_cut = true;
   writer.deposed = timeline.now();
-  read_back(synced, true);
   read_back(unsynced, true);
+  EXPECT_BREAKS(read_back(synced, true), "P1");
   EXPECT_BREAKS(read_back(older, true), "P1");
 }
 

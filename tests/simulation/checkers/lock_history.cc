@@ -69,14 +69,10 @@ void LockHistory::note_all_unlocked(const Owner& owner, Moment now) {
   }
 }
 
-// A write that was never synced may go with the array's cache, if its host goes too.
 const Edit* LockHistory::last_firm_write(const ContentHistory& content, uint64_t offset) const {
   const Edit* last = nullptr;
   for (const Edit& edit : content.edits()) {
-    const Fate& author = *edit.author;
-    const bool may_be_lost = author.saw_power_cut && !edit.synced.has_come() &&
-                             (author.deposed.has_come() || author.ended.has_come());
-    if (edit.first == offset && edit.stamp != 0 && edit.succeeded && !may_be_lost) last = &edit;
+    if (edit.first == offset && edit.stamp != 0 && edit.succeeded) last = &edit;
   }
   return last;
 }

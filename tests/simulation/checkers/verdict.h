@@ -45,14 +45,12 @@ struct Fate {
   Moment deposed;                          // a peer moved its slot out of LIVE
   Moment shut_out;                         // its slot says that its commands have drained
   Moment recovered;                        // its slot says that its claims are free
-  Moment continued;                        // a later life has mounted with its Lineage
   std::vector<const Fate*> heirs;          // later lives that were started to adopt its claims
   std::map<uint16_t, Interval> drainings;  // from deposed to drained, for each slot that it had
   Duration impaired{};  // how long faults aimed at this host alone have held it up
   Duration impaired_until{};
-  bool has_slot = false;    // live, or being fenced
-  bool is_leaving = false;  // it has begun to unmount
-  bool saw_power_cut = false;
+  bool has_slot = false;                   // live, or being fenced
+  bool is_leaving = false;                 // it has begun to unmount
   std::optional<Duration> met_full_array;  // when a command was last refused for want of space
   Duration last_beat{};                    // when it last wrote its own slot
   Duration watching_since{};               // its mount, or the last jump of its clock

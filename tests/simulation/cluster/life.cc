@@ -65,7 +65,7 @@ Task<> Life::run(san::Array& array) {
   if (mounted) {
     trace("{} has mounted", fate.name);
     if (has_crashed_) stop("crashed");
-    if (!has_crashed_) vouch_for_earlier_lives();
+    if (!has_crashed_) machine_.mounted.push_back(this);
     error_ = co_await volume_->wait_until_fenced();
     stop("fenced");
   } else {
@@ -99,17 +99,6 @@ Task<Status> Life::mount(san::Array& array) {
   CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, options));
   fate.watching_since = timeline_.now().time;
   co_return ok();
-}
-
-// As an export does, when it lets a guest go on.
-void Life::vouch_for_earlier_lives() {
-  for (Life* earlier : machine_.mounted) {
-    if (earlier->volume().lineage() != volume_->lineage() || earlier->fate.continued.has_come())
-      continue;
-    trace("{} continues {}", fate.name, earlier->fate.name);
-    earlier->fate.continued = timeline_.now();
-  }
-  machine_.mounted.push_back(this);
 }
 
 void Life::stop(std::string reason) {

@@ -86,7 +86,6 @@ class Life {
   Task<> run(san::Array& array);
   Task<Status> mount(san::Array& array);
   const Runtime& running_thread() const;
-  void vouch_for_earlier_lives();
   void stop(std::string reason);
 
   Machine& machine_;

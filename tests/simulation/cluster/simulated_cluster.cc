@@ -47,7 +47,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     machine.mount = options_.mount;
     machine.mount.host_name = machine.name;
     machine.mount.machine_id = host + 1;
-    machine.memory = std::make_unique<HeapMemory>(options_.device.unflushed_limit_bytes);
+    machine.memory = std::make_unique<HeapMemory>();
     machine.mount.memory = machine.memory.get();
   }
   array_.audit([this](const san::AuditEvent& event) { observe(event); });
@@ -146,9 +146,6 @@ void SimulatedCluster::reconfigure(san::Configuration next) {
 
 void SimulatedCluster::power_cut(san::PowerCut cut) {
   trace("the array loses power");
-  bool loses_writes = array_.options().volatile_cache && cut.loss != san::PowerCut::Loss::nothing;
-  for (Life& life : lives_)
-    life.fate.saw_power_cut |= loses_writes && !life.fate.recovered.has_come();
   array_.power_cut(cut);
 }
 

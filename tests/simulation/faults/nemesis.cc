@@ -1,7 +1,5 @@
 #include "tests/simulation/faults/nemesis.h"
 
-#include "device/saved_writes.h"
-
 namespace atsfs::sim {
 namespace {
 
@@ -257,12 +255,11 @@ void Nemesis::restart(Life& life) {
                 [this] { faults_.power_cut({dice_.pick({random, everything}), dice_.one_in(4)}); });
 }
 
-// In the restart record, in the ends of the saved writes, or among the first of those.
+// In the restart record, or in the bytes behind it.
 void Nemesis::damage_memory(Machine& machine) {
   machine.has_damaged_memory = true;
-  const uint64_t start = dice_.pick<uint64_t>(
-      {0, SavedWrites::bytes_left_to_owner, LastingMemory::always_backed_bytes});
-  const uint64_t place = start + dice_.spread(1, 4 * KiB) - 1;
+  const uint64_t start = dice_.pick<uint64_t>({0, 64, 128});
+  const uint64_t place = (start + dice_.spread(1, 4 * KiB) - 1) % LastingMemory::size;
   trace("the run directory of {} is damaged at {}", machine.name, place);
   machine.memory->bytes()[place] ^= 1 << dice_.below(8);
 }
@@ -408,7 +405,7 @@ void Nemesis::power_cut(Life& life) {
   using enum san::PowerCut::Loss;
   faults_.power_cut({dice_.pick({random, random, everything}), dice_.one_in(2),
                      dice_.one_in(2) ? 0s : some_duration()});
-  // A host that lives on sends its lost writes again, which hides a missing flush.
+  // A host that lives on sends its unanswered writes again.
   if (dice_.one_in(2)) faults_.crash(life);
 }
 

@@ -343,7 +343,7 @@ SCENARIO(an_adopted_lease_can_be_handed_off_before_the_adoption_ends) {
 SCENARIO(nothing_is_adopted_once_a_write_may_be_lost) {
   HostWithFiles stage(seed);
   stage.kill();
-  stage.cluster.machine(home).memory->bytes()[LastingMemory::always_backed_bytes + 100] ^= 0x80;
+  stage.cluster.machine(home).memory->bytes()[0] ^= 0x80;
   stage.mount(home);
   Volume& volume = stage.cluster.volume(home);
   require(!volume.adopted(stage.written).writer && !volume.adopted(stage.locked).locks &&

@@ -387,7 +387,7 @@ SCENARIO(a_block_that_only_a_lost_record_mapped_is_not_read) {
   CheckedFile &image = stage.create(0, "image"), &other = stage.create(2, "other");
   stage.must(image.truncate(block_bytes));
   stage.cluster.run_for(2500ms);
-  stage.must(image.write(0, page_bytes));
+  stage.leave_a_record_in_the_cache(image, 0);
   stage.faults.crash(stage.life(0));
   CheckedFile& reader = stage.open(1, "image");
   stage.faults.power_cut({.loss = san::PowerCut::Loss::everything});

@@ -108,6 +108,18 @@ SCENARIO(replay_ignores_an_earlier_tenure) {
   stage.finish();
 }
 
+SCENARIO(a_close_shows_the_size_though_the_lease_stays) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& source = stage.create(0, "image");
+  stage.populate(source, 0, 1);
+  stage.must(stage.open(0, "image").set_access(Access::exclusive));
+  stage.cluster.run_for(2500ms);
+  stage.must(source.write(2 * block_bytes, page_bytes));
+  stage.close(source);
+  stage.must(stage.client(1).lookup(in_root("image")));
+  stage.finish();
+}
+
 // The source's clock has been set back, so its overwrite does not even change the file's time.
 SCENARIO(a_close_flushes_an_overwrite) {
   Stage stage(small_cluster(seed, 2));
@@ -129,6 +141,30 @@ SCENARIO(an_old_handle_learns_of_a_writer_that_died) {
   stage.populate(source, 0, 1);
   stage.must(stage.client(0).handoff(source.id(), "h1", HandoffMode::release));
   stage.must(stage.open(1, "image").write(0, page_bytes));
+  die_in_a_power_cut(stage, 1, everything);
+  std::ignore = stage.cluster.run(source.write(0, page_bytes));
+  stage.finish();
+}
+
+SCENARIO(no_data_is_written_ahead_of_the_record_that_tells_an_old_handle) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedFile& source = stage.create(0, "image");
+  stage.populate(source, 0, 1);
+  stage.must(stage.client(0).handoff(source.id(), "h1", HandoffMode::release));
+  CheckedFile& target = stage.open(1, "image");
+  stage.faults.hinder(stage.life(1), {san::Effect::hold_in_fabric,
+                                      {.operations = {san::Operation::write},
+                                       .sectors = stage.faults.metadata_area()},
+                                      1h});
+  stage.tripwire.arm(
+      [](Life&, auto& command) {
+        return command.operation == san::Operation::write && !writes_metadata(command);
+      },
+      0, [](Life&, auto&) { return san::Treatment{}; });
+  stage.begin(target.write(0, page_bytes));
+  stage.cluster.run_for(200ms);
+  require(stage.tripwire.is_armed(), "P4", "the image has changed, and no old handle can tell");
+  stage.tripwire.disarm();
   die_in_a_power_cut(stage, 1, everything);
   std::ignore = stage.cluster.run(source.write(0, page_bytes));
   stage.finish();
@@ -222,7 +258,7 @@ SCENARIO(every_recoverer_sees_the_same_journal) {
   Stage stage(small_cluster(seed, 3));
   CheckedFile& image = stage.create(0, "image");
   stage.populate(image, 0, 1);
-  stage.must(image.write(block_bytes, page_bytes));
+  stage.leave_a_record_in_the_cache(image, block_bytes);
   stage.faults.crash(stage.life(0));
   const Geometry& geometry = stage.cluster.geometry();
   auto replays_a_region = [&](Life&, const san::CommandView& command) {

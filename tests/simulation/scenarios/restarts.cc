@@ -1,6 +1,5 @@
-// A daemon is killed with unflushed writes, on an array that loses its cache and tells nobody.
-// Whenever a later life has the same Lineage, the referee holds it to all of those writes.
-#include "device/saved_writes.h"
+// A daemon is killed with writes that no fsync has covered, on an array that loses its cache and
+// tells nobody. The referee holds every later life to all of those writes.
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
 
@@ -73,7 +72,17 @@ void hold_next(Stage& stage, Life& life, Duration duration,
 
 bool is_write(const san::CommandView& command) { return command.operation == Operation::write; }
 
-SCENARIO(a_restart_sends_again_what_the_array_lost) {
+// Starts host 0, and kills it once it has become its predecessor's recoverer.
+void kill_before_inheriting(Stage& stage) {
+  Life& victim = stage.life(0);
+  Life& next = stage.cluster.start(0);
+  stage.wait_until([&] { return victim.fate.deposed.has_come(); }, "the restart has begun");
+  hold_next(stage, next, 1h,
+            [](auto& command) { return command.operation == Operation::compare_and_write; });
+  stage.faults.crash(next);
+}
+
+SCENARIO(a_restart_finds_every_write_though_the_array_lost_its_cache) {
   for (bool is_timed : {false, true}) {
     ClusterOptions options = silent_cluster(seed, 2);
     if (is_timed) {
@@ -126,6 +135,22 @@ SCENARIO(a_peer_leaves_a_broken_restart_to_the_next) {
   read_back_and_finish(stage);
 }
 
+SCENARIO(a_peer_leaves_a_restart_that_broke_early_to_the_next) {
+  Stage stage(silent_cluster(seed, 2));
+  const Lineage lineage = kill_with_unflushed_writes(stage);
+  lose_the_cache(stage);
+  kill_before_inheriting(stage);
+  Life& first = stage.life(0);
+
+  // The peer looks at the slots while the job is open.
+  Life& second = stage.cluster.start(0);
+  hold_next(stage, second, stage.window() / 8 + 10ms,
+            [&](auto&) { return first.fate.shut_out.has_come(); });
+  stage.wait_until([&] { return !second.is_mounting(); }, "it has mounted");
+  require_continued(stage, lineage);
+  read_back_and_finish(stage);
+}
+
 SCENARIO(a_host_that_a_peer_recovered_vouches_for_nothing) {
   Stage stage(silent_cluster(seed, 2));
   kill_with_unflushed_writes(stage);
@@ -136,11 +161,13 @@ SCENARIO(a_host_that_a_peer_recovered_vouches_for_nothing) {
 }
 
 // The peer comes first, or after a restart that was killed. It dies in the middle of its replay.
-SCENARIO(nothing_is_sent_again_once_a_peer_has_begun_to_replay) {
-  for (bool restarts_first : {false, true}) {
+SCENARIO(nothing_is_inherited_once_a_peer_has_begun_to_replay) {
+  enum { never, early, in_its_replay };
+  for (auto restart_dies : {never, early, in_its_replay}) {
     Stage stage(silent_cluster(seed, 2));
     const Lineage lineage = kill_with_unflushed_writes(stage);
-    if (restarts_first) {
+    if (restart_dies == early) kill_before_inheriting(stage);
+    if (restart_dies == in_its_replay) {
       hold_next(stage, stage.cluster.start(0), 1h, is_write);
       stage.faults.crash(stage.life(0));
     }
@@ -194,23 +221,13 @@ SCENARIO(a_restart_does_not_repeat_what_was_flushed) {
   read_back_and_finish(stage);
 }
 
-SCENARIO(a_damaged_copy_is_not_sent) {
+SCENARIO(a_damaged_record_is_not_believed) {
   Stage stage(silent_cluster(seed, 2));
   const Lineage lineage = kill_with_unflushed_writes(stage);
-  stage.cluster.machine(0).memory->bytes()[LastingMemory::always_backed_bytes + 100] ^= 0x80;
+  stage.cluster.machine(0).memory->bytes()[0] ^= 0x80;
   stage.mount(0);
   read_back_and_finish(stage);
-  require(stage.cluster.volume(0).lineage() != lineage, "P1", "a damaged copy was vouched for");
-}
-
-SCENARIO(a_write_that_cannot_be_saved_is_flushed) {
-  Stage stage(silent_cluster(seed, 2));
-  stage.cluster.machine(0).memory->room = LastingMemory::always_backed_bytes;
-  const Lineage lineage = kill_with_unflushed_writes(stage);
-  lose_the_cache(stage);
-  stage.mount(0);
-  require_continued(stage, lineage);
-  read_back_and_finish(stage);
+  require(stage.cluster.volume(0).lineage() != lineage, "P1", "a damaged record was vouched for");
 }
 
 SCENARIO(a_host_mounts_although_the_array_refuses_its_last_writes) {

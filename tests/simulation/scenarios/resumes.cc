@@ -1,4 +1,4 @@
-// A peer takes a host over while its guests have unflushed writes, and the host comes back. Guest
+// A peer takes a host over while its guests have unsynced writes, and the host comes back. Guest
 // checks whatever is woken or refused.
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
@@ -287,29 +287,28 @@ SCENARIO(a_guest_whose_lock_ended_is_refused) {
   story.end();
 }
 
-void lose_a_write(Story& story, uint64_t offset) {
+void lose_the_cache_after_a_write(Story& story, uint64_t offset) {
   Guest &idle = story.start_guest("idle"), &busy = story.start_guest("busy");
   story.must(busy.disk(0).write(offset, 2 * page_bytes));
   story.cut_off();
   story.lose_the_cache();
   story.await_takeover();
   story.rejoin();
-  // What was lost is remembered beyond the daemon that found it out.
   story.mount(0);
-  story.require_refused(busy, "lost writes");
+  story.require_resumed(busy);
   story.require_resumed(idle);
   story.end();
 }
 
-SCENARIO(a_lost_overwrite_refuses_only_its_guest) {
+SCENARIO(an_overwrite_outlasts_its_host_and_the_cache) {
   Story story(seed);
-  lose_a_write(story, 0);
+  lose_the_cache_after_a_write(story, 0);
 }
 
 // The block is in no map, so only the journal can tell.
-SCENARIO(a_lost_first_write_refuses_only_its_guest) {
+SCENARIO(a_first_write_outlasts_its_host_and_the_cache) {
   Story story(seed);
-  lose_a_write(story, 4 * block_bytes);
+  lose_the_cache_after_a_write(story, 4 * block_bytes);
 }
 
 // The peer's replay is held up at the step that `is_step` picks, until host 0 has rejoined.
@@ -331,7 +330,7 @@ bool is_flush(Life&, const san::CommandView& command) {
   return command.operation == Operation::flush;
 }
 
-SCENARIO(writes_that_are_compared_stay_on_the_lun) {
+SCENARIO(a_guest_that_returns_during_the_replay_outlasts_the_cache) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
   story.must(guest.disk(0).write(0, 2 * page_bytes));
@@ -342,32 +341,14 @@ SCENARIO(writes_that_are_compared_stay_on_the_lun) {
   story.end();
 }
 
-// Returns where it went.
-Sector write_a_page(Story& story, Guest& guest, uint64_t offset) {
-  Sector data;
-  story.tripwire.arm(
-      [&](Life&, const san::CommandView& command) {
-        return command.operation == Operation::write && !writes_metadata(command);
-      },
-      0,
-      [&](Life&, const san::CommandView& command) {
-        data = {command.ranges.front().first};
-        return san::Treatment{};
-      });
-  story.must(guest.disk(0).write(offset, page_bytes));
-  return data;
-}
-
-// Its journal page outlives the cache, and its data does not.
-SCENARIO(a_map_that_is_not_yet_replayed_excuses_nothing) {
+SCENARIO(a_first_write_that_is_not_yet_replayed_outlasts_the_cache) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
-  const Sector data = write_a_page(story, guest, 4 * block_bytes);
+  story.must(guest.disk(0).write(4 * block_bytes, page_bytes));
   rejoin_during_the_takeover(story, is_flush);
-  story.life(0).fate.saw_power_cut = true;
-  story.cluster.array().poke(data, SectorBytes{});
+  story.cluster.array().drop_cache();
   story.mount(0);
-  story.require_refused(guest, "lost writes");
+  story.require_resumed(guest);
   story.end();
 }
 
@@ -455,17 +436,17 @@ Guest& guest_whose_sync_failed(Story& story) {
   return guest;
 }
 
-// The array may still answer reads from a cache that it will never write out.
-SCENARIO(no_comparison_makes_up_for_a_failed_flush) {
+SCENARIO(a_failed_flush_takes_no_write_with_it) {
   Story story(seed);
   Guest& guest = guest_whose_sync_failed(story);
+  story.cluster.array().drop_cache();
   story.await_takeover();
   story.rejoin();
-  story.require_refused(guest, "lost writes");
+  story.require_resumed(guest);
   story.end();
 }
 
-SCENARIO(no_comparison_makes_up_for_a_flush_that_failed_in_the_next_life) {
+SCENARIO(a_flush_that_fails_in_the_next_life_takes_no_write_with_it) {
   Story story(seed);
   Guest& guest = story.start_guest("image");
   story.must(guest.disk(0).write(0, 2 * page_bytes));
@@ -475,32 +456,27 @@ SCENARIO(no_comparison_makes_up_for_a_flush_that_failed_in_the_next_life) {
   Life& next = story.cluster.start(0);
   story.wait_until([&] { return next.is_over(); }, "the next life's flush fails");
   story.rejoin();
-  story.require_refused(guest, "lost writes");
+  story.require_resumed(guest);
   story.end();
 }
 
-// The host is away, and never hears of that flush. Its own, before it compares, is what counts.
-SCENARIO(a_flush_that_failed_for_a_peer_hides_no_loss) {
+// The host is away, and never hears of that flush.
+SCENARIO(a_flush_that_fails_for_a_peer_takes_no_write_with_it) {
   for (const bool is_dropped : {false, true}) {
     Story story(seed);
     Guest& guest = story.start_guest("image");
-    const Sector data = write_a_page(story, guest, 4 * page_bytes);
+    story.must(guest.disk(0).write(4 * page_bytes, page_bytes));
     story.faults.crash(story.life(0));
     story.faults.fail_commands({medium_error, {"h1", {}, {Operation::flush}}});
     story.wait_until([&] { return story.life(1).is_over(); }, "the peer's flush fails");
-    story.life(0).fate.saw_power_cut = is_dropped;
-    if (is_dropped) story.cluster.array().poke(data, SectorBytes{});
+    if (is_dropped) story.cluster.array().drop_cache();
     story.rejoin();
-    if (is_dropped) {
-      story.require_refused(guest, "lost writes");
-    } else {
-      story.require_resumed(guest);
-    }
+    story.require_resumed(guest);
     story.end();
   }
 }
 
-SCENARIO(writes_that_are_sent_again_make_up_for_a_failed_flush) {
+SCENARIO(a_restart_makes_up_for_a_failed_flush) {
   Story story(seed);
   Guest& guest = guest_whose_sync_failed(story);
   story.lose_the_cache();
@@ -512,20 +488,20 @@ SCENARIO(writes_that_are_sent_again_make_up_for_a_failed_flush) {
   story.end();
 }
 
-// The host kept no copy, for it knew of no cache.
-SCENARIO(nothing_makes_up_for_a_failed_flush_of_a_new_cache) {
+SCENARIO(a_cache_that_is_switched_on_in_silence_takes_no_write_with_it) {
   ClusterOptions options = small_cluster(seed, 1);
   options.array.volatile_cache = false;
   Story story(options);
   Guest& guest = story.start_guest("image");
   story.faults.reconfigure({true, MiB, MiB, /*notice=*/false});
-  const Sector data = write_a_page(story, guest, 4 * page_bytes);
+  story.must(guest.disk(0).write(4 * page_bytes, page_bytes));
   story.fail_flushes();
-  story.wait_until([&] { return story.life(0).is_over(); }, "the flush fails");
-  story.life(0).fate.saw_power_cut = true;
-  story.cluster.array().poke(data, SectorBytes{});
+  story.cluster.array().drop_cache();
+  story.cluster.run_for(1100ms);
+  require(!story.cluster.run(guest.disk(0).sync()), "progress", "the sync did not fail");
+  story.cluster.array().drop_cache();
   story.rejoin();
-  story.require_refused(guest, "lost writes");
+  story.require_resumed(guest);
   story.end();
 }
 

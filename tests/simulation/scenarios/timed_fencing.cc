@@ -65,6 +65,21 @@ SCENARIO(timed_fencing_holds_through_a_long_cut_off) {
   stage.finish();
 }
 
+SCENARIO(timed_fencing_holds_a_write_through_a_long_cut_off) {
+  Stage stage(fenced_by(seed, declared_delay));
+  Life& victim = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.cluster.run_for(2s);
+  stage.must(image.write(0, page_bytes));
+  stage.faults.hinder(victim, {.effect = san::Effect::cut_off, .duration = 4 * declared_delay});
+  stage.begin(image.write(0, page_bytes));
+  stage.wait_for_recovery(victim);
+  stage.populate(stage.open(1, "image"), 0, 1);
+  stage.cluster.run_for(4 * declared_delay);
+  stage.finish();
+}
+
 // Nor here: BUSY means that the command did not run. The host keeps its path, and keeps trying.
 SCENARIO(timed_fencing_holds_while_the_array_is_busy) {
   Stage stage(fenced_by(seed, declared_delay));

@@ -112,7 +112,17 @@ SCENARIO(a_workers_write_outlasts_the_loss_of_the_cache) {
   story.finish();
 }
 
-// It lands after the flush with which the core greets the cache.
+SCENARIO(no_worker_writes_by_itself_without_fua) {
+  ClusterOptions options = with_a_cache(seed);
+  options.array.force_unit_access = false;
+  Story story(options);
+  story.move_to(worker, story.image);
+  story.must(story.image.write(0, page_bytes));
+  story.faults.power_cut(lose_everything);
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
 SCENARIO(a_workers_write_that_straddles_a_new_cache_is_kept) {
   Story story(with_workers(seed));
   story.move_to(worker, story.image);
@@ -125,8 +135,8 @@ SCENARIO(a_workers_write_that_straddles_a_new_cache_is_kept) {
   story.finish();
 }
 
-// A path that is coming up has told the core of the cache. Its arrival then causes a resend.
-SCENARIO(no_resend_undoes_a_workers_write) {
+// A path that is coming up has told the core of the cache.
+SCENARIO(nothing_undoes_a_workers_write_as_a_cache_is_found) {
   ClusterOptions options = with_workers(seed);
   options.paths = 2;
   Story story(options);
@@ -147,7 +157,7 @@ SCENARIO(no_resend_undoes_a_workers_write) {
   story.finish();
 }
 
-SCENARIO(a_worker_reads_nothing_until_lost_writes_are_back) {
+SCENARIO(a_worker_reads_what_was_written_before_a_power_cut) {
   ClusterOptions options = with_a_cache(seed);
   options.format.stale_window = 15s;
   Story story(options);
@@ -181,18 +191,12 @@ SCENARIO(a_workers_new_session_reads_nothing_that_was_lost) {
 }
 
 // No array is known to drop its cache in a reset, but nothing promises that one will not.
-SCENARIO(a_worker_believes_no_reply_behind_a_notice) {
+SCENARIO(a_worker_reads_what_was_written_though_a_reset_drops_the_cache) {
   Story story(with_a_cache(seed));
   story.move_to(worker, story.image);
-  Sector written;
-  story.tripwire.arm([](Life&, auto& command) { return command.operation == Operation::write; }, 0,
-                     [&](Life&, const san::CommandView& command) {
-                       written = {command.ranges.front().first};
-                       return san::Treatment{};
-                     });
   story.must(story.image.write(4 * page_bytes, page_bytes));
   story.host.runtime().set_crossing_time([] { return 50ms; });
-  story.cluster.array().poke(written, SectorBytes{});
+  story.cluster.array().drop_cache();
   story.faults.meddle(san::Management::reset);
   story.begin(story.image.read(0, KiB));
   story.cluster.run_for(10ms);
@@ -243,10 +247,36 @@ SCENARIO(the_core_believes_no_reply_behind_a_workers_notice) {
                        story.host.worker(worker).pause();
                        return san::Treatment{};
                      });
-  story.cluster.array().poke(story.held_at, SectorBytes{});
+  story.cluster.array().drop_cache();
   story.faults.meddle(san::Management::reset);
   story.begin(story.image.read(4 * page_bytes, KiB));
   story.cluster.run_for(10ms);
+  story.image.use_thread(the_core);
+  story.must(story.image.read(0, KiB));
+  story.host.worker(worker).resume();
+  story.finish();
+}
+
+// The same, between a write and its flush.
+SCENARIO(no_flush_behind_a_workers_notice_covers_a_write) {
+  ClusterOptions options = with_one_session(with_a_cache(seed));
+  options.array.force_unit_access = false;
+  Story story(options);
+  story.move_to(worker, story.image);
+  story.image.use_thread(the_core);
+  story.faults.hinder(story.host, {busy, {.operations = {Operation::flush}}, 50ms});
+  const auto& written = story.begin(story.image.write(0, page_bytes));
+  story.cluster.run_for(30ms);
+  story.image.use_thread(worker);
+  story.tripwire.arm([](Life&, auto& command) { return command.operation == Operation::read; }, 0,
+                     [&](Life&, const san::CommandView&) {
+                       story.host.worker(worker).pause();
+                       return san::Treatment{};
+                     });
+  story.cluster.array().drop_cache();
+  story.faults.meddle(san::Management::reset);
+  story.begin(story.image.read(2 * block_bytes, KiB));
+  story.wait_for(written);
   story.image.use_thread(the_core);
   story.must(story.image.read(0, KiB));
   story.host.worker(worker).resume();

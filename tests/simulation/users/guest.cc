@@ -123,11 +123,7 @@ void Guest::note_woken(Disk& disk, Moment began, bool by_resume) {
 
 void Guest::require_cause(const Refusal& refusal) {
   const Machine& machine = life().machine();
-  auto may_have_lost = [&](Life& life) {
-    return &life.machine() == &machine && (life.fate.saw_power_cut || life.has_crashed());
-  };
-  const bool may_be_lost = std::ranges::any_of(referee_.cluster().lives(), may_have_lost) ||
-                           machine.has_damaged_memory || machine.mount.machine_id != machine_id_ ||
+  const bool may_be_lost = machine.has_damaged_memory || machine.mount.machine_id != machine_id_ ||
                            referee_.may_commands_fail();
   const Disk& disk = *std::ranges::find(disks_, refusal.file, &Disk::id);
   auto is_foreign = [&](const Edit& edit) {
