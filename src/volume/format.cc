@@ -24,7 +24,12 @@ constexpr Duration time_to_show_itself = 2s;
 struct OldHosts {
   Duration watch{};  // before they count as dead or stalled
   Duration drain{};  // for their last writes, if no key keeps them out
+  Extent tables;     // of that volume, if its superblock says
 };
+
+Extent tables_of(const Geometry& geometry) {
+  return {geometry.region_table, first_sector(geometry.first_data_block) - geometry.region_table};
+}
 
 Task<Result<Bytes>> read_slots(HostSession& session) {
   return session.read_table({any_slot_table}, most_slots, Lane::control);
@@ -115,14 +120,17 @@ Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions
   if (!force) CO_TRY(co_await refuse_data(session));
 
   CO_ASSIGN(const Bytes slots, co_await read_slots(session));
-  const OldHosts hosts = judge_old_hosts(old, session.superblock(), !mounted_hosts(slots).empty(),
-                                         is_reserved, options.new_lun);
+  OldHosts hosts = judge_old_hosts(old, session.superblock(), !mounted_hosts(slots).empty(),
+                                   is_reserved, options.new_lun);
   CO_TRY(co_await refuse_if_in_use(session, slots, hosts.watch));
   if (options.could_not_be_tested && !needed_the_same(old, session.superblock(), is_reserved)) {
     co_return fail(Code::exists,
                    "this LUN has keys or a volume of atsfs, so it cannot be tested, and nothing "
                    "shows that it is fit; run 'atsfs qualify' on an empty LUN of the same array, "
                    "and if that passes, give --skip-qualify");
+  }
+  if (old && old->geometry.end().value <= session.device().info().sectors) {
+    hosts.tables = tables_of(old->geometry);
   }
   co_return hosts;
 }
@@ -247,9 +255,8 @@ Task<Status> write_tables_of_files(HostSession& session) {
 Task<Status> write_metadata(HostSession& session) {
   const Geometry& geometry = session.geometry();
   // Journals are left alone: what they hold carries another volume's id.
-  const Extent tables[] = {
-      {geometry.slot_table, geometry.journal_area - geometry.slot_table},
-      {geometry.region_table, first_sector(geometry.first_data_block) - geometry.region_table}};
+  const Extent tables[] = {{geometry.slot_table, geometry.journal_area - geometry.slot_table},
+                           tables_of(geometry)};
   CO_TRY(co_await session.zero(tables, Lane::data));
   CO_TRY(co_await write_tables_of_files(session));
 
@@ -338,6 +345,11 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
     CO_TRY(co_await require_same_start(session, look));
   }
   CO_TRY(co_await end_old_volume(session, has_key ? std::optional(key) : std::nullopt, *allowed));
+  // Left among the new journals or blocks, they would bear out a backup of the old superblock.
+  const Extent old = allowed->tables, next = tables_of(session.geometry());
+  if (old.sectors > 0 && (old.first != next.first || old.sectors != next.sectors)) {
+    CO_TRY(co_await wipe(session, old));
+  }
   CO_TRY(co_await write_metadata(session));
   if (registered && !keeps_a_reservation)
     CO_TRY(co_await device.release());  // the earlier volume's

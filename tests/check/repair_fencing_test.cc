@@ -29,6 +29,12 @@ class Shop : public sim::SimulatedCluster {
     return run(repair_.join());
   }
 
+  void start_repair() { repair_.spawn(repair(open_device("repair"))); }
+  Status finish_first() { return run(repair_.join()); }
+  size_t repairs() const { return repair_.running() + rival_.running(); }
+  void start_rival() { rival_.spawn(repair(open_device("rival"))); }
+  Status finish_rival() { return run(rival_.join()); }
+
  private:
   static sim::ClusterOptions options_for(bool is_timed) {
     sim::ClusterOptions options{.hosts = 1, .mount_all = false};
@@ -45,7 +51,7 @@ class Shop : public sim::SimulatedCluster {
   }
 
   san::FaultId held_;
-  TaskGroup repair_{world()};
+  TaskGroup repair_{world()}, rival_{world()};
 };
 
 TEST(RepairFencing, KeepsOutAHostThatHadBegunToMount) {
@@ -75,6 +81,24 @@ TEST(RepairFencing, EndsAHostThatWasOnlyCutOff) {
     shop.run_for(10s);
     EXPECT_FALSE(shop.life(0).is_serving());
     must(shop.finish_repair());
+  }
+}
+
+TEST(RepairFencing, OfTwoRepairsOnlyTheLaterLetsHostsIn) {
+  for (Duration lead : {0ms, 500ms, 7000ms}) {
+    Shop shop(true);
+    shop.start_repair();
+    shop.run_for(lead);
+    shop.start_rival();
+    shop.world().run_until([&] { return shop.repairs() < 2; }, 1min);
+    SectorBytes bytes;
+    shop.array().peek(superblock_address, bytes);
+    const bool is_marked =
+        must(decode_superblock(bytes, superblock_address)).superblock.under_repair;
+    const Status first = shop.finish_first(), second = shop.finish_rival();
+    EXPECT_TRUE(is_marked || lead == 0ms);  // one that loses the race to mark it ends at once
+    EXPECT_NE(bool(first), bool(second));
+    must(shop.mount(0));
   }
 }
 

@@ -3,10 +3,12 @@
 namespace atsfs::check {
 namespace {
 
+using Generations = std::map<FileIndex, uint32_t>;
+
 // A file whose lease and inode are both gone is still known by its root page.
-Task<Result<std::map<FileIndex, uint32_t>>> generations_of_roots(const Reader& reader) {
+Task<Result<Generations>> generations_of_roots(const Reader& reader) {
   const Geometry& geometry = reader.geometry();
-  std::map<FileIndex, uint32_t> generations;
+  Generations generations;
   Reader::SectorVisitor peek = [&](Sector sector, std::span<const uint8_t> bytes) {
     Envelope envelope;
     FileId file;
@@ -20,6 +22,30 @@ Task<Result<std::map<FileIndex, uint32_t>>> generations_of_roots(const Reader& r
   };
   CO_TRY(co_await reader.scan({geometry.root_table, 2 * page_sectors * geometry.files}, peek));
   co_return generations;
+}
+
+// A directory has no root page, and nor has an empty file. Whatever else names a generation would
+// come to life if the index reached that again.
+Task<Status> add_other_traces(const Wreck& wreck, Generations& generations) {
+  const Geometry& geometry = wreck.geometry();
+  auto note = [&](FileId file) {
+    const Found<InodeRecord>& inode = wreck.catalog.at(file.index).inode;
+    if (file.generation == 0 || (inode && inode->record.linked)) return;
+    generations[file.index] = std::max(generations[file.index], file.generation);
+  };
+  for (const auto& [index, child] : wreck.catalog.files()) {
+    if (child.inode && child.inode->record.linked) note(child.inode->record.parent);
+  }
+  for (const auto& [address, bucket] : wreck.names.buckets) {
+    const uint64_t index = address - geometry.directory_table;
+    if (bucket && index < geometry.files) note({{uint32_t(index)}, bucket->record.generation});
+  }
+  Reader::SectorVisitor peek = [&](Sector address, std::span<const uint8_t> bytes) {
+    const Found<XattrRecord> found = decode<XattrRecord>(bytes, geometry, address);
+    const uint64_t index = (address - geometry.xattr_table) / xattr_sectors_per_file;
+    if (found) note({{uint32_t(index)}, found->record.generation});
+  };
+  co_return co_await wreck.reader.scan(all_xattrs(geometry), peek);
 }
 
 FileFate fate_of(FileId id, const Catalog& catalog) {
@@ -66,7 +92,8 @@ Task<Result<Fates>> find_files(const Wreck& wreck) {
       fates[index] = fate_of(catalog.id_of(index), catalog);
     }
   }
-  CO_ASSIGN(const auto generations, co_await generations_of_roots(wreck.reader));
+  CO_ASSIGN(Generations generations, co_await generations_of_roots(wreck.reader));
+  CO_TRY(co_await add_other_traces(wreck, generations));
   for (auto [index, generation] : generations) {
     const Found<LeaseRecord>& lease = catalog.at(index).lease;
     const bool lease_is_gone = !lease || lease->stamp.version == 0;

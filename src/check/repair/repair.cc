@@ -1,6 +1,7 @@
 #include "check/repair/repair.h"
 
 #include "base/hooks.h"
+#include "check/repair/mark.h"
 #include "check/repair/planners.h"
 #include "check/views/record_json.h"
 
@@ -93,31 +94,39 @@ Task<Result<Registry>> require_silence(const Reader& reader) {
   co_return registry;
 }
 
-Task<Status> write(Device& device, Sector first, std::span<const uint8_t> bytes) {
-  const iovec buffer = as_iovec(bytes);
-  co_return co_await device.write(first, {&buffer, 1}, Lane::metadata);
+// Whether most of the records in its tables are its own, as `format` leaves them.
+Task<Result<bool>> is_borne_out(const Reader& reader, const Geometry& geometry) {
+  uint64_t own = 0, foreign = 0;
+  Reader::SectorVisitor count = [&](Sector address, std::span<const uint8_t> bytes) {
+    Envelope envelope;
+    Decoder{bytes}(envelope);
+    if (envelope.address == address) ++(envelope.volume_id == geometry.volume_id ? own : foreign);
+  };
+  const Sector end = first_sector(geometry.first_data_block);
+  CO_TRY(co_await reader.scan({geometry.region_table, end - geometry.region_table}, count));
+  co_return own > foreign;
 }
 
-// A plain write that is cut off may ruin the seven records that share its physical sector. So it
-// is only for a sector that cannot be read, and therefore not compared.
-Task<Status> replace_record(Device& device, Sector address, const SectorBytes& found,
-                            const SectorBytes& desired) {
-  const bool can_compare = !is_unreadable(found) && guard("repair_spares_neighbours");
-  if (!can_compare) co_return co_await write(device, address, desired);
-  CO_ASSIGN(const bool won,
-            co_await device.compare_and_write(address, found, desired, Lane::metadata));
-  SectorBytes now = desired;
-  if (!won) CO_TRY(co_await read_sectors(device, address, now));  // it may have won unseen
-  if (now == desired) co_return ok();
-  co_return fail(Code::busy, "sector {} changed during the repair; run it again", address);
-}
-
-Task<Status> replace(Device& device, Sector address, const Bytes& bytes) {
-  if (bytes.size() != sector_bytes) co_return co_await write(device, address, bytes);
-  SectorBytes found, desired;
-  CO_TRY(co_await read_sectors(device, address, found));
-  std::ranges::copy(bytes, desired.begin());
-  co_return co_await replace_record(device, address, found, desired);
+// By a superblock from the wrong backup, every record that is intact would count as damaged.
+Task<Status> require_own_superblock(const Reader& reader) {
+  CO_ASSIGN(const bool is_own, co_await is_borne_out(reader, reader.geometry()));
+  if (!is_own) {
+    co_return fail(Code::damaged,
+                   "the records on this LUN are not of the volume that its superblock describes; "
+                   "nothing was changed. If it came from a backup, restore the right one to sector "
+                   "0, or zero that sector if the copy in sector {} is intact",
+                   superblock_copy_address);
+  }
+  SectorBytes bytes;
+  CO_TRY(co_await read_sectors(reader.device(), superblock_copy_address, bytes));
+  const auto copy = decode_superblock(bytes, superblock_copy_address, Features{UINT32_MAX});
+  if (!copy || copy->geometry.volume_id == reader.geometry().volume_id) co_return ok();
+  CO_ASSIGN(const bool has_a_rival, co_await is_borne_out(reader, copy->geometry));
+  if (!has_a_rival) co_return ok();
+  co_return fail(Code::damaged,
+                 "the superblock and its copy in sector {} are of two volumes, and the LUN has "
+                 "records of both; nothing was changed. Zero the sector of the wrong one",
+                 superblock_copy_address);
 }
 
 // What a newer atsfs wrote looks like damage to the planners.
@@ -139,33 +148,8 @@ Task<Status> for_each_write(const Reader& reader, const Plan::Writes& stage,
   co_return co_await for_each_index(reader.runtime(), stage.size(), work);
 }
 
-// One after the other, and a damaged one first, so that one of them is intact at every moment.
-Task<Status> write_superblocks(const Reader& reader, bool under_repair) {
-  Superblock superblock = reader.superblock();
-  superblock.under_repair = under_repair;
-  std::array order{superblock_copy_address, superblock_address};
-  if (!reader.flaws().empty() && reader.flaws()[0].address == superblock_address) {
-    std::ranges::reverse(order);
-  }
-  for (Sector address : order) {
-    SectorBytes found, desired;
-    CO_TRY(co_await read_sectors(reader.device(), address, found));
-    const auto now = decode_superblock(found, address);
-    if (address == superblock_address &&
-        (failed_with(now, Code::unsupported) ||
-         (now && now->superblock.features - superblock.features))) {
-      co_return fail(Code::busy, "the volume was upgraded during the repair; run it again");
-    }
-    const uint64_t version = open_envelope(found).value_or(Envelope()).stamp.version;
-    encode(superblock, reader.geometry(), address, {version + 1}, desired);
-    CO_TRY(co_await replace_record(reader.device(), address, found, desired));
-    CO_TRY(co_await reader.device().flush(Lane::metadata));
-  }
-  co_return ok();
-}
-
 // A host that is only cut off would otherwise beat again, and write.
-Task<Status> stop_heartbeats(const Reader& reader) {
+Task<Status> stop_heartbeats(const Reader& reader, Mark& mark) {
   const Geometry& geometry = reader.geometry();
   for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
     const Sector address = geometry.slot(index);
@@ -176,17 +160,18 @@ Task<Status> stop_heartbeats(const Reader& reader) {
     if (!slot || slot->record.state != SlotState::live) continue;
     slot->record.state = SlotState::fencing;
     encode(slot->record, geometry, address, {slot->stamp.version + 1}, desired);
-    CO_TRY(co_await replace_record(reader.device(), address, found, desired));
+    CO_TRY(co_await mark.replace_record(address, found, desired));
   }
   co_return co_await reader.device().flush(Lane::metadata);
 }
 
 // A host registers, and takes a slot, before it last reads the superblock. So it has either seen
 // the mark, or has both. claim/fencing.h says why these two ways suffice.
-Task<Status> fence_all_hosts(const Reader& reader, const Registry& registry, Key own_key) {
+Task<Status> fence_all_hosts(const Reader& reader, Mark& mark, const Registry& registry,
+                             Key own_key) {
   const Superblock& superblock = reader.superblock();
   if (superblock.timed_fencing) {
-    CO_TRY(co_await stop_heartbeats(reader));
+    CO_TRY(co_await stop_heartbeats(reader, mark));
     co_await reader.runtime().sleep(superblock.grace() + superblock.max_io_delay);
     co_return ok();
   }
@@ -201,11 +186,10 @@ Task<Status> fence_all_hosts(const Reader& reader, const Registry& registry, Key
   co_return co_await reader.device().reset();  // for those whose keys someone else had removed
 }
 
-Task<Status> carry_out(const Reader& reader, const Plan& plan) {
+Task<Status> carry_out(const Reader& reader, Mark& mark, const Plan& plan) {
   for (const Plan::Writes& stage : plan.stages()) {
     if (stage.empty()) continue;
-    CO_TRY(co_await for_each_write(reader, stage,
-                                   std::bind_front(replace, std::ref(reader.device()))));
+    CO_TRY(co_await for_each_write(reader, stage, std::bind_front(&Mark::replace, &mark)));
     CO_TRY(co_await reader.device().flush(Lane::metadata));
   }
   co_return ok();
@@ -216,6 +200,7 @@ Task<Status> carry_out(const Reader& reader, const Plan& plan) {
 Task<Status> repair_volume(Runtime& runtime, Device& device, Key key, RepairOptions options,
                            Approval approve) {
   CO_ASSIGN(const Reader reader, co_await open_all_of_it(runtime, device));
+  CO_TRY(co_await require_own_superblock(reader));
   CO_ASSIGN(const Registry silent, co_await require_silence(reader));
   CO_ASSIGN(const Plan shown, co_await make_plan(reader, options));
   if (shown.steps().empty()) co_return ok();
@@ -226,17 +211,19 @@ Task<Status> repair_volume(Runtime& runtime, Device& device, Key key, RepairOpti
   if (!approve(shown.steps())) co_return fail(Code::denied, "nothing was changed");
 
   CO_TRY(co_await require_no_change(reader, silent));
-  CO_TRY(co_await write_superblocks(reader, true));
-  if (guard("repair_fences_hosts")) CO_TRY(co_await fence_all_hosts(reader, silent, key));
+  Mark mark(reader);
+  CO_TRY(co_await mark.set());
+  if (guard("repair_fences_hosts")) CO_TRY(co_await fence_all_hosts(reader, mark, silent, key));
   CO_TRY(co_await device.flush(Lane::metadata));
   CO_ASSIGN(const Plan plan, co_await make_plan(reader, options));
   if (!plan.is_same_but_for_slots(shown)) {
     co_return fail(Code::not_ready,
-                   "a host wrote after the plan was made, and is now fenced; nothing is repaired "
+                   "a host or another repair wrote after the plan was made, and is now fenced; "
+                   "nothing is repaired "
                    "yet, and no host can mount until you run the repair again");
   }
-  CO_TRY(co_await carry_out(reader, plan));
-  co_return co_await write_superblocks(reader, false);
+  CO_TRY(co_await carry_out(reader, mark, plan));
+  co_return co_await mark.clear();
 }
 
 }  // namespace atsfs::check

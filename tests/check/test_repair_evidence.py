@@ -1,0 +1,90 @@
+"""A repair goes by what the whole LUN shows, where the record that would say is lost or wrong."""
+
+import os
+
+import pytest
+from test_open_repair_issues import stranger_on
+
+from mounted import MiB
+
+COPY = 2048
+
+
+def overwrite(lab, first, content):
+    with stranger_on(lab.url) as stranger:
+        for done in range(0, len(content), 4096):
+            stranger.write(first + done // 512, content[done:done + 4096], fua=True)
+
+
+def superblock_of(lab):
+    with stranger_on(lab.url) as stranger:
+        return stranger.read(0)
+
+
+@pytest.mark.parametrize("shape", [[], ["--max-hosts", "4", "--journal-size", "16M"]], ids=["same", "moved"])
+@pytest.mark.parametrize("wiped", [512, 2 * MiB])
+def test_the_superblock_of_another_volume_is_not_believed(make_lab, wiped, shape):
+    lab = make_lab(hosts=0, size="1G", stale_window="3s")
+    older = superblock_of(lab)
+    lab.atsfs("format", lab.url, "--force", "--stale-window", "3s", *shape)
+    right = superblock_of(lab)
+    host = lab.add_host()
+    (host.mount / "image").write_text("data")
+    host.stop()
+    overwrite(lab, 0, older.ljust(wiped, b"\0"))
+    refused = lab.atsfs("check", lab.url, "--repair", "--yes", check=False)
+    assert refused.returncode != 0 and "nothing was changed" in refused.stderr
+    overwrite(lab, 0, right)
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    assert (host.start().mount / "image").read_text() == "data"
+
+
+def test_the_start_of_another_volume_is_mended_by_the_right_superblock(make_lab):
+    lab = make_lab(hosts=0, size="1G", stale_window="3s")
+    with stranger_on(lab.url) as stranger:
+        foreign = {sector: stranger.read(sector, 8) for sector in (128, COPY)}
+    lab.atsfs("format", lab.url, "--force", "--stale-window", "3s")
+    for sector, content in foreign.items():
+        overwrite(lab, sector, content)
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+
+
+def place_of(path):
+    generation, index = divmod(path.stat().st_ino - 1, 1 << 32)
+    return index, generation
+
+
+@pytest.mark.parametrize("trace", ["child", "bucket", "xattr"])
+def test_a_directory_that_loses_lease_and_inode_keeps_its_generation(make_lab, trace):
+    lab = make_lab(hosts=1, size="1G", stale_window="3s", format_options=["--max-files", "8"])
+    host = lab.hosts[0]
+    directory = host.mount / "directory"
+    for _ in range(1000):
+        directory.mkdir()
+        index, generation = place_of(directory)
+        if generation >= 3:
+            break
+        directory.rmdir()
+    if trace == "xattr":
+        os.setxattr(directory, "user.secret", b"old")
+    else:
+        (directory / "image").write_text("data")
+    if trace == "bucket":
+        (directory / "image").unlink()
+    host.stop()
+    lease, bucket = (lab.json("inspect", lab.url, kind, "/directory")["records"][0]["sector"]
+                     for kind in ("lease", "bucket"))
+    overwrite(lab, lease, bytes(1024))
+    if trace == "child":
+        overwrite(lab, bucket, bytes(512))
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    host.start()
+    if trace == "child":
+        assert (host.mount / f"lost+found/{index}-unnamed/image").read_text() == "data"
+        return
+    for _ in range(1000):
+        directory.mkdir()
+        if place_of(directory)[0] == index:
+            break
+        directory.rmdir()
+    assert place_of(directory) > (index, generation) and os.listxattr(directory) == []
