@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "base/units.h"
@@ -15,6 +16,8 @@
 
 namespace atsfs::cli {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr Duration last_wait_for_close = 512ms;
 
@@ -30,7 +33,44 @@ bool take_lease(int file) {
   return fcntl(file, F_SETSIG, SIGURG) == 0 && fcntl(file, F_SETLEASE, F_RDLCK) == 0;
 }
 
+std::vector<fs::path> entries_of(const fs::path& directory) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator next(directory, error), end; !error && next != end;
+       next.increment(error)) {
+    entries.push_back(next->path());
+  }
+  return entries;
+}
+
+// The name is compared first, since a look at some other file could hang.
+bool has_writer_in_proc(int file) {
+  std::error_code gone;
+  const fs::path own = fmt::format("/proc/self/fd/{}", file);
+  const fs::path name = fs::read_symlink(own, gone).filename();
+  for (const fs::path& process : entries_of("/proc")) {
+    for (const fs::path& link : entries_of(process / "fd")) {
+      struct stat access;
+      if (lstat(link.c_str(), &access) == 0 && access.st_mode & S_IWUSR &&
+          fs::read_symlink(link, gone).filename() == name && fs::equivalent(link, own, gone)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+// The lease is not kept: an open would wait for it, and then get the file whatever became of that.
+bool is_open_for_writing(int file) {
+  if (take_lease(file)) {
+    const bool is_broken = fcntl(file, F_GETLEASE) != F_RDLCK;
+    fcntl(file, F_SETLEASE, F_UNLCK);
+    return is_broken;
+  }
+  return (errno == EAGAIN && is_on_local_filesystem(file)) || has_writer_in_proc(file);
+}
 
 bool is_on_atsfs(int file) {
   struct stat status;

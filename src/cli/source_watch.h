@@ -20,6 +20,10 @@ bool is_on_atsfs(int file);
 // returned, since the kernel tells the daemon of that later.
 std::optional<LocalWriters> find_local_writers(int file);
 
+// Off atsfs: whether a program on this machine has it open for writing. Where the kernel grants no
+// lease, as on NFS, only root sees other users' programs.
+bool is_open_for_writing(int file);
+
 class SourceWatch {
  public:
   // On atsfs, `writers` must have been found under the lock that keeps new ones out.

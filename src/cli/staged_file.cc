@@ -61,9 +61,11 @@ bool StagedFile::take_name(bool replace) {
          (errno == EINVAL && link(hidden_path_.c_str(), path_.c_str()) == 0);
 }
 
-Status StagedFile::commit(bool replace) {
-  if (fsync(descriptor()) == 0 && take_name(replace) && sync_directory(path_.parent_path()))
-    return ok();
+Status StagedFile::commit(bool replace, const std::function<Status()>& last_look) {
+  if (fsync(descriptor()) == 0) {
+    TRY(last_look());
+    if (take_name(replace) && sync_directory(path_.parent_path())) return ok();
+  }
   return fail_with_errno(Code::io, "cannot finish {}", path_.native());
 }
 

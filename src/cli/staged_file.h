@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "base/file_descriptor.h"
@@ -21,7 +22,8 @@ class StagedFile {
   ~StagedFile();
 
   int descriptor() const { return descriptor_.number(); }
-  Status commit(bool replace);
+  // `last_look` comes after the sync, which may be long, and just before the name is taken.
+  Status commit(bool replace, const std::function<Status()>& last_look);
 
  private:
   explicit StagedFile(const std::filesystem::path& path);

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -94,6 +95,41 @@ def test_cp_does_not_replace_an_image_that_is_open_for_writing_with_no_lock(pair
         os.pwrite(running, b"own", 0)
     assert (here / "old").read_text() == "own"
     pair.atsfs("cp", "--force", here / "new", here / "old")
+
+
+@pytest.mark.parametrize("has_leases", [True, False])
+def test_cp_does_not_replace_a_file_off_the_volume_that_is_open_for_writing(tmp_path, has_leases):
+    new, old = tmp_path / "new", tmp_path / "old"
+    new.write_text("new")
+    old.write_text("old")
+    os.chown(old, NOBODY, NOBODY)
+    # As on NFS.
+    copy = [*([] if has_leases else ["setpriv", "--bounding-set=-lease"]), program("atsfs"), "cp", "--force", new, old]
+    with opened(old):
+        assert "being written" in subprocess.run(copy, capture_output=True, text=True).stderr
+    with opened(old, os.O_RDONLY):
+        assert old.read_text() == "old"
+        run(*copy)
+    assert old.read_text() == "new"
+
+
+@pytest.mark.parametrize("did_exist", [True, False])
+def test_cp_does_not_replace_a_file_that_comes_while_it_syncs(make_lab, tmp_path, did_exist):
+    lab = make_lab(hosts=1)
+    image, trace = lab.hosts[0].mount / "image", tmp_path / "trace"
+    (tmp_path / "backup").write_text("new")
+    if did_exist:
+        image.write_text("old")
+    stopping = ["strace", "-o", trace, "-e", "trace=fsync", "-e", "inject=fsync:signal=STOP:when=1"]
+    copy = [program("atsfs"), "cp", "--force", tmp_path / "backup", image]
+    with subprocess.Popen([*stopping, *copy], start_new_session=True) as copier:
+        try:
+            wait_until(lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text(), "the sync")
+            image.unlink(missing_ok=True)
+            image.write_text("another")
+        finally:
+            os.killpg(copier.pid, signal.SIGCONT)
+    assert copier.returncode == 1 and image.read_text() == "another"
 
 
 def test_a_restored_image_keeps_its_owner_its_mode_and_its_links(pair, here, tmp_path):

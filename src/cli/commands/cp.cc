@@ -46,14 +46,17 @@ Status keep_writers_out(int file, const std::string& path) {
   return has_writing_guest(file) ? fail(being_written(path)) : ok();
 }
 
-// Its guest would go on, and lose all that it wrote to a file that no longer has a name. None can
-// start while the result is open.
+// Its guest would go on, and lose all that it wrote to a file that no longer has a name. On atsfs
+// none can start while the result is open.
 Result<FileDescriptor> hold_for_replacement(const fs::path& path) {
   FileDescriptor file(open(path.c_str(), O_RDONLY));
   if (!file && errno == ENOENT) return file;
   if (!file) return fail_with_errno(Code::io, "cannot tell whether {} is in use", path.string());
   TRY(keep_writers_out(file.number(), path));
-  if (!is_on_atsfs(file.number())) return file;
+  if (!is_on_atsfs(file.number())) {
+    if (is_open_for_writing(file.number())) return fail(being_written(path));
+    return file;
+  }
   flock replacing{.l_type = F_RDLCK, .l_start = replacement_byte.first, .l_len = 1};
   if (fcntl(file.number(), F_OFD_SETLK, &replacing) != 0)
     return fail_with_errno(Code::busy, "cannot lock {}", path.string());
@@ -145,6 +148,27 @@ Status copy_consistently(int from, int to, const Options& options) {
   return again->digest == copied->digest ? ok() : fail(changed_meanwhile(options.from));
 }
 
+// Only the file that is held may lose its name. Off atsfs, nothing keeps out a writer with no lock.
+Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& path) {
+  const bool is_guarded = is_on_atsfs(held.number());
+  auto has_writer = [&] { return !is_guarded && is_open_for_writing(held.number()); };
+  auto last_look = [&]() -> Status {
+    struct stat old, named;
+    if (fstat(held.number(), &old) != 0 || stat(path.c_str(), &named) != 0 ||
+        old.st_ino != named.st_ino) {
+      return fail(Code::busy, "{} was moved or replaced meanwhile; look at it, and retry",
+                  path.string());
+    }
+    return has_writer() ? fail(being_written(path)) : ok();
+  };
+  TRY(copy.commit(true, last_look));
+  if (!has_writer()) return ok();
+  return fail(Code::busy,
+              "{} was opened for writing just as it was replaced. Stop that program now: it has "
+              "the old file",
+              path.string());
+}
+
 Result<int> run(const Options& options) {
   int from = open(options.from.c_str(), O_RDONLY);
   struct stat status;
@@ -164,7 +188,9 @@ Result<int> run(const Options& options) {
     TRY(inherit_caps(to, copy->descriptor()));
     if (replaced) TRY(inherit_ownership(replaced.number(), copy->descriptor(), to));
   }
-  TRY(copy->commit(options.force));
+  std::error_code ignored;
+  const bool is_dangling = options.force && fs::is_symlink(to, ignored);
+  TRY(replaced ? replace(replaced, *copy, to) : copy->commit(is_dangling, [] { return ok(); }));
   return 0;
 }
 

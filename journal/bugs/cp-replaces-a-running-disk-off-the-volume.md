@@ -1,0 +1,21 @@
+# `cp --force` replaced a running guest's disk off the volume
+
+Flushed writes went to a file with no name. Fixed. Found by a tester.
+
+**How it showed.** A QEMU with no locks ran on a local file, and `atsfs cp --force` replaced that and exited with 0. By
+the code, so it did with a file that got the name while the copy was being synced.
+
+**Cause.** Off the volume only QEMU's lock was looked for. And the last look came before the sync.
+
+**Fix.** It asks the kernel for a read lease, which is refused beside any writer. Where there are no leases it looks
+through `/proc`. It looks again after the sync, also that the name still leads to the file that it holds; a name that
+was free is not replaced. The lease is not kept, because an open would wait for it and then get the old file. So a
+program with no lock can still open the file in the instant before the rename. A last look after the rename finds that,
+and `cp` fails and says so.
+
+**Test.** `test_cp_does_not_replace_a_file_off_the_volume_that_is_open_for_writing` and
+`test_cp_does_not_replace_a_file_that_comes_while_it_syncs`. Without the fix the file is replaced.
+
+**Cost.** A few system calls, or three walks through `/proc`.
+
+**Attacks.** None yet.
