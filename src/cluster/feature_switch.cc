@@ -99,27 +99,44 @@ Task<Result<bool>> try_deadlines(HostSession& session, Claim<Superblock>& superb
   co_return co_await superblock.try_write(next);
 }
 
+std::unexpected<Error> keeps_changing() {
+  return fail(Code::not_ready, "the superblock keeps changing; try again");
+}
+
+// Whoever writes the copy last has looked at the original afterwards.
+Task<Status> copy_deadlines(HostSession& session, Claim<Superblock>& superblock) {
+  Claim<Superblock> copy(session, superblock_copy_address);
+  for (int attempt = 0; attempt < max_proposals; ++attempt) {
+    CO_TRY(co_await copy.load_and_update([&](Superblock& next) {
+      next.set_deadlines(superblock->deadlines());
+      return Decision::write;
+    }));
+    CO_TRY(co_await superblock.load());
+    if (copy->deadlines() == superblock->deadlines()) co_return ok();
+  }
+  co_return keeps_changing();
+}
+
 }  // namespace
 
 Task<Result<Deadlines>> change_deadlines(HostSession& session, Deadlines asked) {
-  Claim<Superblock> superblock(session, superblock_address), copy(session, superblock_copy_address);
+  Claim<Superblock> superblock(session, superblock_address);
   CO_TRY(co_await superblock.load());
-  Deadlines wanted = asked;
-  if (asked.stale_window == 0s) wanted.stale_window = superblock->stale_window;
-  if (asked.grace == 0s) wanted.grace = std::min(superblock->grace(), wanted.stale_window);
-  CO_TRY(wanted.check());
-
-  for (int attempt = 0; superblock->deadlines() != wanted; ++attempt) {
-    if (attempt == max_proposals) {
-      co_return fail(Code::not_ready, "the superblock keeps changing; try again");
+  for (int attempt = 0; attempt <= max_proposals; ++attempt) {
+    CO_TRY(require_no_repair(superblock.record()));
+    // Anew each time, since somebody else may have changed the one that is to be kept.
+    Deadlines wanted = asked;
+    if (asked.stale_window == 0s) wanted.stale_window = superblock->stale_window;
+    if (asked.grace == 0s) wanted.grace = std::min(superblock->grace(), wanted.stale_window);
+    CO_TRY(wanted.check());
+    if (superblock->deadlines() != wanted) {
+      CO_ASSIGN(const bool is_set, co_await try_deadlines(session, superblock, wanted));
+      if (!is_set) continue;
     }
-    CO_TRY(co_await try_deadlines(session, superblock, wanted));
+    CO_TRY(co_await copy_deadlines(session, superblock));
+    co_return wanted;
   }
-  CO_TRY(co_await copy.load_and_update([&](Superblock& next) {
-    next.set_deadlines(wanted);
-    return Decision::write;
-  }));
-  co_return wanted;
+  co_return keeps_changing();
 }
 
 Task<Status> confirm_features(HostSession& session) {
@@ -153,9 +170,7 @@ Task<Result<Features>> switch_on(HostSession& session, Registry& registry, Heart
   const Features were_off = wanted - superblock->features;
   Backoff backoff(session, 1ms, 1s);
   for (int attempt = 0; wanted - superblock->features; ++attempt) {
-    if (attempt == max_proposals) {
-      co_return fail(Code::not_ready, "the superblock keeps changing; try again");
-    }
+    if (attempt == max_proposals) co_return keeps_changing();
     CO_ASSIGN(const bool is_on,
               co_await propose_and_commit(session, superblock, wanted - superblock->features));
     if (is_on) break;

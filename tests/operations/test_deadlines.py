@@ -1,8 +1,11 @@
 """Setting the grace and the stale window, at format time and later."""
 
+import subprocess
 import time
 
 import pytest
+
+from processes import ROOT, program
 
 
 def deadlines(lab):
@@ -56,3 +59,26 @@ def test_timed_fencing_keeps_its_grace_while_hosts_run(make_lab, option, is_allo
     result = lab.atsfs("upgrade", lab.url, option, "30s", check=False)
     assert (result.returncode == 0) == is_allowed, result.stderr
     assert deadlines(lab) == (15, 30 if is_allowed else 120)
+
+
+@pytest.mark.parametrize("sector", [0, 2048], ids=["superblock", "copy"])
+def test_two_changes_at_once_keep_each_other(make_lab, sector):
+    lab = make_lab(hosts=1, size="4G")
+    stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{sector}+1", count=1)
+    with subprocess.Popen([program("atsfs"), "upgrade", lab.url, "--stale-window", "300s"]) as slow:
+        try:
+            lab.san.wait_until_held()
+            lab.atsfs("upgrade", lab.hosts[0].mount, "--grace", "100s")
+        finally:
+            lab.san.clear(stall)
+    assert slow.returncode == 0 and deadlines(lab) == (100, 300)
+    original, copy = (lab.json("inspect", lab.url, "sector", at)["records"][0] for at in (0, 2048))
+    assert original["fields"]["shorter_grace"] == copy["fields"]["shorter_grace"]
+
+
+def test_a_new_deadline_switches_no_feature_on(make_lab):
+    lab = make_lab(hosts=1, size="4G")
+    newer = [program("atsfs", ROOT / "build-hooks/bin"), "upgrade", lab.url, "--stale-window", "300s"]
+    subprocess.run(newer, env={"ATSFS_PLAYS_NEWER": "1"}, check=True, timeout=300)
+    assert deadlines(lab) == (15, 300)
+    lab.hosts[0].restart()

@@ -69,8 +69,7 @@ struct Options {
 Result<int> run(const Options& options) {
   const Deadlines& asked = options.deadlines;
   if (asked.grace != 0s && asked.stale_window != 0s) TRY(asked.check());
-  TRY(upgrade(options.target));
-  return asked == Deadlines{} ? 0 : set_deadlines(options.target, asked);
+  return asked == Deadlines{} ? upgrade(options.target) : set_deadlines(options.target, asked);
 }
 
 Action define(CLI::App& app) {
@@ -87,6 +86,7 @@ Action define(CLI::App& app) {
                 "atsfs upgrade iscsi://san/iqn.2027-01.com.example:vms/0"});
   app.footer(
       "Run it once every host has the new atsfs. It refuses until then, and cannot be undone.\n"
+      "With --grace or --stale-window it changes only that, at any time, and switches nothing on.\n"
       "To change the grace from or to less than 8s, or at all under timed fencing, unmount the\n"
       "volume everywhere and give its URL.\n"
       "If it is interrupted, run it again.\n\n" +
