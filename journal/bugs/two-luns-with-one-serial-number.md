@@ -16,4 +16,7 @@ refused.
 
 **Attacks.** A second LUN with data from sector 0 was refused. One whose data began at 64 KiB, as that of btrfs does, was
 not: `qualify` overwrote 32 MiB of it, 2 times of 2, although it refuses that LUN alone.
-That case is open: `test_qualify_spares_a_second_lun_whose_data_begins_later`.
+That case is fixed too. If the first 64 KiB are zeros, the first and the last MiB are compared, which is all that
+`format --skip-qualify` would have asked of that LUN alone. And before the tests write, every path that can read must show
+[their tag](two-qualifies-destroy-data.md). That costs a login and 2 MiB of reads for each path. Without it nothing is refused in
+`test_qualify_spares_a_second_lun_whose_data_begins_later`.

@@ -7,13 +7,14 @@
 #include "device/zeroing.h"
 #include "layout/slot.h"
 #include "layout/superblock.h"
-#include "qualify/trial.h"
+#include "qualify/tag.h"
 
 namespace atsfs::qualify {
 namespace {
 
 constexpr Duration step_limit = 2min;
 constexpr uint64_t smallest_lun_bytes = 8 * MiB;
+constexpr uint64_t edge = MiB / sector_bytes;  // where partition tables and superblocks are
 
 struct Check {
   const char* name;
@@ -76,6 +77,7 @@ Task<Result<Occupancy>> occupancy_by_keys(Trial& trial) {
   if (!std::ranges::all_of(*keys, is_atsfs_key)) co_return Occupancy::foreign_keys;
   if (!std::ranges::all_of(*keys, is_trial_key)) co_return Occupancy::holds_volume;
   if (!trial.options.force) co_return Occupancy::abandoned_trial;
+  CO_TRY(co_await require_no_running_trial(trial));
   CO_TRY(co_await remove_trial_keys(trial));
   co_return Occupancy::free;
 }
@@ -91,24 +93,39 @@ struct Look {
   }
 };
 
-Task<Look> look_at(Initiator& initiator) {
+Task<Look> look_at(Runtime& runtime, Initiator& initiator) {
   Look look;
   if (auto keys = co_await initiator.keys()) look.keys = std::move(*keys);
   std::ranges::sort(look.keys);
   if (!look.keys.empty()) co_return look;
   if (auto start = co_await initiator.read({{0}, any_slot_table})) look.start = std::move(*start);
+  if (!look.start || !is_all_zeros(*look.start)) co_return look;
+  // As much as `format` reads of a LUN before it takes that for blank.
+  const auto traits = co_await read_traits(runtime, initiator.path());
+  if (!traits || traits->sectors < edge) co_return look;
+  for (uint64_t first : {uint64_t(0), traits->sectors - edge}) {
+    const auto bytes = co_await initiator.read({{first}, edge});
+    if (bytes) look.start->insert(look.start->end(), bytes->begin(), bytes->end());
+  }
   co_return look;
 }
 
 // Somebody may be changing the LUN, so a difference counts only if it lasts.
-Task<bool> look_alike(Initiator& one, Initiator& other) {
+Task<bool> look_alike(Runtime& runtime, Initiator& one, Initiator& other) {
   constexpr int max_looks = 8;
   for (int looks = 0; looks < max_looks; ++looks) {
-    const Look first = co_await look_at(one);
-    const Look second = co_await look_at(other);
+    const Look first = co_await look_at(runtime, one);
+    const Look second = co_await look_at(runtime, other);
     if (first.is_like(second)) co_return true;
   }
   co_return false;
+}
+
+std::unexpected<Error> two_luns(Trial& trial, Initiator& other) {
+  return fail(
+      Code::invalid,
+      "{} and {} show one serial number, but different keys or data; give only paths to one LUN",
+      trial.judge->path().name(), other.path().name());
 }
 
 // A path that does not answer now could be any LUN later, so that is a failure too.
@@ -126,21 +143,16 @@ Task<Status> identify(Trial& trial) {
       co_return fail(Code::invalid, "{} leads to {}, and not to {}; give only paths to one LUN",
                      name, lun->description, trial.lun.description);
     }
-    const bool are_alike = co_await look_alike(*trial.judge, *other);
-    if (!are_alike) {
-      co_return fail(Code::invalid,
-                     "{} and {} show one serial number, but different keys or data; give only "
-                     "paths to one LUN",
-                     trial.judge->path().name(), name);
-    }
+    const bool are_alike = co_await look_alike(trial.runtime, *trial.judge, *other);
+    if (!are_alike) co_return two_luns(trial, *other);
     if (!other->path().is_connected()) co_return fail(Code::not_ready, "{} has hung up", name);
     other->path().disconnect();
   }
   co_return ok();
 }
 
-// Learns what the LUN is and who uses it, and returns the content of the window.
-Task<Result<Bytes>> survey(Trial& trial, Report& report) {
+// Learns what the LUN is and who uses it.
+Task<Result<Tag>> survey(Trial& trial, Report& report) {
   CO_TRY(co_await identify(trial));
   CO_ASSIGN(Occupancy by_keys, co_await occupancy_by_keys(trial));
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
@@ -152,28 +164,53 @@ Task<Result<Bytes>> survey(Trial& trial, Report& report) {
   const bool is_in_use = by_keys != Occupancy::free && guard("qualify_spares_a_lun_in_use");
   if (is_in_use) {
     report.occupancy = by_keys;
-    co_return Bytes();
+    co_return Tag();
   }
   if (report.bytes < smallest_lun_bytes) co_return fail(Code::invalid, "the LUN is too small");
 
-  constexpr uint64_t edge = MiB / sector_bytes;  // where partition tables and superblocks are
-  uint64_t window_bytes = trial.options.essentials_only ? 2 * MiB : 32 * MiB;
-  window_bytes = std::min(window_bytes, round_down(report.bytes / 4, MiB));
-  trial.window = {{round_down(trial.traits.sectors / 2, edge)}, window_bytes / sector_bytes};
+  CO_ASSIGN(const Tag tag, co_await Tag::read(trial));
+  trial.window = Tag::window(trial, tag.has_the_other_window());
   CO_ASSIGN(Bytes head, co_await trial.judge->read({{0}, edge}));
   CO_ASSIGN(Bytes tail, co_await trial.judge->read({{trial.traits.sectors - edge}, edge}));
-  CO_ASSIGN(Bytes window, co_await trial.judge->read(trial.window));
   trial.first_sector.assign(head.begin(), head.begin() + sector_bytes);
   // A volume with timed fencing has no keys, even while it is in use.
   const auto volume = decode_superblock(std::span(head).first(sector_bytes), Sector{0});
   if (volume || failed_with(volume, Code::unsupported) ||
       !mounted_hosts(std::span(head).subspan(any_slot_table * sector_bytes)).empty()) {
     report.occupancy = Occupancy::holds_volume;
-  } else if (!trial.options.force &&
-             !(is_all_zeros(head) && is_all_zeros(tail) && is_all_zeros(window))) {
-    report.occupancy = Occupancy::holds_data;
+  } else if (tag.was_taken() && !trial.options.force) {
+    report.occupancy = Occupancy::abandoned_trial;
+  } else if (tag.was_taken()) {
+    CO_TRY(co_await require_no_running_trial(trial));
+  } else if (!trial.options.force) {
+    CO_ASSIGN(const Bytes window, co_await trial.judge->read(trial.window));
+    if (!(is_all_zeros(head) && is_all_zeros(tail) && is_all_zeros(window) && tag.was_blank())) {
+      report.occupancy = Occupancy::holds_data;
+    }
   }
-  co_return window;
+  co_return tag;
+}
+
+// Returns the content of the window.
+Task<Result<Bytes>> begin(Trial& trial, Tag& tag) {
+  CO_TRY(co_await tag.set(trial));
+  // Two LUNs may be alike in all that identify() reads, but only one has the tag.
+  const uint32_t paths = std::max(trial.options.urls, trial.options.kernel_paths);
+  for (uint32_t index = 1; index < paths; ++index) {
+    CO_ASSIGN(Initiator * other, co_await trial.log_in(paths + index));
+    const std::optional<bool> is_seen = co_await tag.is_seen_by(trial, *other);
+    other->path().disconnect();
+    if (is_seen == false) co_return two_luns(trial, *other);
+  }
+  co_return co_await trial.judge->read(trial.window);
+}
+
+Task<Status> undo_beginning(Trial& trial, const Tag& tag) {
+  if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
+  const std::optional<bool> is_ours = co_await tag.is_seen_by(trial, *trial.judge);
+  if (is_ours != true) co_return ok();
+  CO_TRY(co_await tag.take_off(trial));
+  co_return scsi::to_status(co_await trial.judge->send(scsi::synchronize_cache()), "flush");
 }
 
 // A stall may have put any time between the survey and now. What cannot be read shows nothing: an
@@ -187,7 +224,7 @@ Task<Status> require_still_free(Trial& trial) {
   co_return fail(Code::busy, "somebody else has begun to use the LUN, so the test has stopped");
 }
 
-Task<Status> restore(Trial& trial, const Bytes& content) {
+Task<Status> restore(Trial& trial, const Tag& tag, const Bytes& content) {
   if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
   Status keys = trial.options.reservations ? co_await remove_trial_keys(trial) : ok();
   CO_ASSIGN(const Bytes first_sector, co_await trial.judge->read({{0}, 1}));
@@ -202,7 +239,9 @@ Task<Status> restore(Trial& trial, const Bytes& content) {
   }
   CO_ASSIGN(Bytes found, co_await trial.judge->read(trial.window));
   if (found != content) CO_TRY(co_await trial.judge->write(trial.window.first, content));
+  const Status untagged = co_await tag.take_off(trial);
   CO_TRY(scsi::to_status(co_await trial.judge->send(scsi::synchronize_cache()), "flush"));
+  CO_TRY(untagged);
   co_return failed_with(keys, Code::unsupported) ? ok() : keys;
 }
 
@@ -242,7 +281,8 @@ const char* reason_not_to_test(Occupancy occupancy) {
       return "the LUN has reservation keys of other software; if that is gone, clear them with "
              "sg_persist";
     case Occupancy::abandoned_trial:
-      return "the LUN has the keys of another qualification; if that has ended, give --force";
+      return "the LUN has the keys or the tag of another qualification; if that has ended, give "
+             "--force";
   }
 }
 
@@ -270,9 +310,15 @@ Task<Status> require_one_lun(Runtime& runtime, PathMaker make_path, Options opti
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options) {
   Trial trial{.runtime = runtime, .make_path = std::move(make_path), .options = options};
   Report report{.fencing_was_out_of_reach = options.reservations && options.kernel_paths == 1};
-  CO_ASSIGN(Bytes content, co_await within_limit(trial, survey(trial, report)));
+  CO_ASSIGN(Tag tag, co_await within_limit(trial, survey(trial, report)));
 
   const char* obstacle = reason_not_to_test(report.occupancy);
+  Bytes content;
+  if (!obstacle) {
+    Result<Bytes> begun = co_await within_limit(trial, begin(trial, tag));
+    if (!begun) (void)co_await within_limit(trial, undo_beginning(trial, tag));
+    CO_ASSIGN(content, std::move(begun));
+  }
   Status is_free = ok();
   for (const Check& check : checks) {
     if (options.essentials_only && !check.essential) continue;
@@ -289,8 +335,13 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
     }
   }
   if (!obstacle) {
-    Status restored = co_await within_limit(trial, restore(trial, content));
+    Status restored = co_await within_limit(trial, restore(trial, tag, content));
+    // A trial that has taken this one for dead may reserve the LUN in the midst of that, but once.
+    if (!restored && !failed_with(restored, Code::busy)) {
+      restored = co_await within_limit(trial, restore(trial, tag, content));
+    }
     if (failed_with(is_free, Code::busy)) co_return fail(is_free.error());
+    if (failed_with(restored, Code::busy)) co_return fail(restored.error());  // no finding holds
     if (!restored)
       report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});
   }

@@ -4,7 +4,8 @@
 // - Nothing is changed until every path has been seen to lead to the same LUN.
 // - A LUN that has keys, a reservation or an atsfs volume is only read.
 // - So is one that holds other data, unless the caller vouches that nobody is using it.
-// - Otherwise the tests write only to one small window, and put its content back.
+// - Otherwise the tests write only to one small window, and put its content back. A tag keeps
+//   other trials out meanwhile: see tag.h.
 #pragma once
 
 #include <functional>

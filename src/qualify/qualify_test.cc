@@ -349,6 +349,60 @@ TEST(Qualify, TouchesDataOnlyByForceAndPutsItBack) {
   EXPECT_EQ(rig.on_medium(middle), 7);
 }
 
+Task<Status> qualify_as(DeviceRig& rig, std::string name, Options options) {
+  auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+    return std::make_unique<LyingPath>(rig, san::Nexus{fmt::format("iqn:{}:{}", name, identity), 1},
+                                       Lie());
+  };
+  CO_ASSIGN(const Report report, co_await qualify(rig.world, make_path, options));
+  EXPECT_THAT(failures(report), IsEmpty());
+  co_return ok();
+}
+
+// The second begins at some command of the first, which may stall there for longer than is watched.
+TEST(Qualify, TwoAtOncePutTheDataBackAndBlameNoArray) {
+  for (bool reservations : {true, false}) {
+    for (Duration stall : {1ms, 60'000ms}) {
+      for (uint64_t moment = 8;; moment = moment * 3 / 2) {
+        SCOPED_TRACE(fmt::format("{} {} {}", reservations, format_duration(stall), moment));
+        DeviceRig rig({.bytes = 16 * MiB});
+        const Bytes data(8 * MiB, 7);
+        const Sector first{4 * MiB / sector_bytes};
+        rig.array.poke(first, data);
+        uint64_t commands = 0;
+        rig.array.intercept([&](const san::CommandView& command) {
+          if (!command.nexus.initiator.starts_with("iqn:first") || ++commands != moment) {
+            return san::Treatment{};
+          }
+          rig.world.schedule(stall, [&, id = command.id] { rig.array.release(id); });
+          return san::Treatment{san::Effect::hold_in_fabric};
+        });
+        const Options options{.essentials_only = true, .reservations = reservations, .force = true};
+        TaskGroup one(rig.world), other(rig.world);
+        one.spawn(qualify_as(rig, "first", options));
+        rig.world.run_until([&] { return commands >= moment || one.running() == 0; }, 10min);
+        other.spawn(qualify_as(rig, "second", options));
+        const Status early = rig.world.run(one.join()), late = rig.world.run(other.join());
+        EXPECT_TRUE(early || late);
+        Bytes found(data.size());
+        rig.array.peek(first, found);
+        EXPECT_TRUE(found == data);
+        if (commands < moment) break;
+      }
+    }
+  }
+}
+
+TEST(Qualify, TakesItsTagOffIfItCannotBegin) {
+  DeviceRig rig({.bytes = GiB});
+  const uint64_t middle = GiB / sector_bytes / 2;
+  rig.array.poke({middle - 1}, Bytes(sector_bytes, 7));
+  rig.array.inject({san::Effect::hold_in_fabric, {.sectors = san::SectorRange{middle, 1}}});
+  EXPECT_TRUE(
+      failed_with(rig.world.run(qualify_as(rig, "slow", {.force = true})), Code::not_ready));
+  EXPECT_EQ(rig.on_medium(middle - 1), 7);
+}
+
 TEST(Qualify, ByForceRemovesTheKeysOfARunThatWasKilled) {
   DeviceRig rig;
   rig.join("killed", {judge_key});

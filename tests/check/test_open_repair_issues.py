@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from known_issues import expect, known_issue
 from processes import ROOT, program
 from san import San
@@ -98,3 +100,24 @@ def test_a_replay_leaves_a_released_map_alone_though_both_copies_of_its_root_are
                            "--gtest_filter=DamagedTakeover.*RootHasTwo"], capture_output=True, text=True)
     expect("the replay wrote the map" not in done.stdout, "a peer may have held the file")
     assert "[  PASSED  ] 1 test." in done.stdout
+
+
+@known_issue("they read no leaf page, and the daemon does not say what it has met")
+def test_ls_and_status_tell_of_a_lost_leaf(make_lab):
+    lab = make_lab(hosts=1, size="1G")
+    host = lab.hosts[0]
+    with open(host.mount / "image", "wb") as image:
+        os.pwrite(image.fileno(), b"data", 300 << 20)
+    host.stop()
+    sectors = [record["sector"] for record in lab.json("inspect", lab.url, "leaf", "/image", 300)["records"]]
+    with stranger_on(lab.url) as stranger:
+        pages = {sector: stranger.read(sector, 8) for sector in sectors}
+        for sector in sectors:
+            stranger.write(sector, bytes(4096), fua=True)
+    with open(host.start().mount / "image", "rb") as image, pytest.raises(OSError):
+        os.pread(image.fileno(), 4, 300 << 20)
+    codes = [lab.atsfs(command, host.mount, check=False).returncode for command in ("ls", "status")]
+    with stranger_on(lab.url) as stranger:
+        for sector, page in pages.items():
+            stranger.write(sector, page, fua=True)
+    expect(0 not in codes, "they say that all is well")

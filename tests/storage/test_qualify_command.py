@@ -10,7 +10,6 @@ import pytest
 from storage_support import atsfs, qualify, succeed
 
 import tgt
-from known_issues import expect, known_issue
 from san import San
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
@@ -109,18 +108,20 @@ def test_a_volume_whose_start_is_wiped_is_formatted_only_by_force(tmp_path, fenc
         succeed("format", san.url, *fencing, "--force", "--skip-qualify")
 
 
-@known_issue("two LUNs with one serial number are compared only by their keys and their first 64 KiB")
-def test_qualify_spares_a_second_lun_whose_data_begins_later(tmp_path):
+@pytest.mark.parametrize("command, sector", [(["qualify"], 128), (["qualify"], 1 << 20), (["format"], 500_000),
+                                             (["format", "--skip-qualify"], 128)])
+def test_qualify_spares_a_second_lun_whose_data_begins_later(tmp_path, command, sector):
     with San(tmp_path / "used", size="1G") as used:
         stranger = Initiator(used.url, "stranger")
-        stranger.write(128, b"data" * 1024, fua=True)
+        stranger.write(sector, b"data" * 1024, fua=True)
         stranger.close()
         before = changes(used)
         (tmp_path / "blank").mkdir()
         shutil.copy(used.directory / "lun.json", tmp_path / "blank")
         with San(tmp_path / "blank", size="1G") as blank:
-            atsfs("qualify", f"{blank.url},{used.url}")
-        expect(changes(used) == before, "it wrote to a LUN that holds data")
+            assert "give only paths to one LUN" in atsfs(*command, f"{blank.url},{used.url}").stderr
+            assert changes(used) == before
+            succeed(*command, blank.url)
 
 
 def test_a_key_on_a_blank_lun_does_not_stand_in_for_the_checks(tmp_path):
