@@ -1,20 +1,26 @@
 # A daemon's child keeps a dead mount hanging
 
-Broken: that calls get errors once daemon and keeper are gone, and that a killed host mounts again. Open. Found by the
-review of c8361e0, and met unprompted by the check of the promises.
+Broken: that calls get errors once daemon and keeper are gone, and that a killed host mounts again. Fixed, but for one
+case. Found by the review of c8361e0, and met unprompted by the check of the promises.
 
-**How it showed.** A host's daemon and keeper were killed under load, with no stall. Every call on its mount hung, and so
-did the next daemon, for 320 s, until a left-over child was killed. The host then mounted within 3 s.
+**How it showed.** A host's daemon and keeper were killed under load, with no stall. Every call on its mount hung, and
+so did the next daemon, for 320 s, until a left-over child was killed. The host then mounted within 3 s.
 
-**Cause.** The child that tells the kernel to drop pages (src/restart/notices.cc) holds the connection open, and waits for
-a page whose read nobody will answer. A file export's notice of a new size can do the same.
+**Cause.** The child that tells the kernel to drop pages (src/restart/notices.cc) holds the connection open, and waits
+for a page whose read nobody will answer. A file export's notice of a new size can do the same.
 
-**Fix.** None yet. Suggested: that wait is killable, so `PR_SET_PDEATHSIG` in the child should end it. Or a keeper that
-gives up, and a new daemon, abort the old connection.
+**Fix.** The child is killed with the daemon. Not every such wait is killable, so a keeper that gives up aborts the file
+exports as well as the mount, and so does a new daemon that finds nobody listening for a mount that is dead or silent
+for 3 s. The keeper's own threads that drop pages hold nothing but the device. Still open: if both are killed and the
+wait is not killable, calls hang until the next daemon starts. Only a third process could end that.
 
-**Test.** `test_a_mount_with_neither_daemon_nor_keeper_gives_errors` and
-`test_a_file_export_with_neither_daemon_nor_keeper_gives_errors`, which are expected to fail.
+**Test.** `test_a_mount_with_neither_daemon_nor_keeper_gives_errors`,
+`test_a_file_export_with_neither_daemon_nor_keeper_gives_errors`,
+`test_a_new_daemon_ends_the_file_exports_of_a_killed_keeper` and
+`test_a_new_daemon_ends_a_mount_that_only_a_stuck_process_holds`. Without the fix each hangs.
+`test_a_file_export_gives_errors_before_a_killed_keeper_is_replaced` is expected to fail.
 
-**Cost.** None.
+**Cost.** Three system calls for each notice, and 3 s for such a start. A daemon that is not root cannot abort the old
+mount, and only detaches it.
 
 **Attacks.** None yet.

@@ -33,6 +33,7 @@ class HostSession {
   Device& device() const { return device_; }
   const Geometry& geometry() const { return volume_.geometry; }
   const Superblock& superblock() const { return volume_.superblock; }
+  bool began_from_copy() const { return volume_.is_from_copy; }
   const Fencing& fencing() const { return fencing_; }
   // Whether this host can run beside hosts that go by `other`.
   bool has_the_pace_of(Deadlines other) const;

@@ -142,7 +142,15 @@ Task<Result<Deadlines>> change_deadlines(HostSession& session, Deadlines asked) 
 Task<Status> confirm_features(HostSession& session) {
   ATSFS_ASSERT(session.self());  // it writes before it reads
   const Features known = session.known_features();
-  Claim<Superblock> superblock(session, superblock_address, Lane::control);
+  // Nothing can be proposed or switched on while the superblock is damaged.
+  Claim<Superblock> original(session, superblock_address, Lane::control);
+  Claim<Superblock> copy(session, superblock_copy_address, Lane::control);
+  bool is_still_damaged = session.began_from_copy();
+  if (is_still_damaged) {
+    const Status loaded = co_await original.load();
+    is_still_damaged = !loaded;
+  }
+  Claim<Superblock>& superblock = is_still_damaged ? copy : original;
   CO_TRY(co_await superblock.load_and_update([&](Superblock& next) -> Result<Decision> {
     if (guard("joiner_looks_after_joining")) TRY(require_features(next.features, known));
     TRY(require_no_repair(next));  // with timed fencing, nothing else keeps a slow joiner out

@@ -10,7 +10,9 @@
 #include "daemon/lun_commands.h"
 #include "daemon/readings.h"
 #include "daemon/resume.h"
+#include "machine/mount_table.h"
 #include "machine/stopped_guests.h"
+#include "volume/attach.h"
 
 namespace atsfs {
 namespace {
@@ -45,6 +47,13 @@ OpenOptions with_workers(OpenOptions device, WorkerPool& workers) {
   return device;
 }
 
+Task<Result<Json>> check_restart(Daemon* daemon, Json) {
+  if (daemon->volume()->is_fenced()) co_return Json::object();
+  const std::shared_ptr<Device> device = daemon->rejoiner().share_device();
+  CO_TRY(co_await read_description(*device, daemon->volume()->outline()));
+  co_return Json::object();
+}
+
 // Never answered.
 Task<Result<Json>> restart(Json) {
   kill(getpid(), SIGUSR2);
@@ -67,6 +76,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
   add_volume_commands(*this);
   add_lun_commands(*this);
   add_command("restart", restart);
+  add_command("check-restart", std::bind_front(check_restart, this));
   add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));
 }
 

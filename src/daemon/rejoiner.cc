@@ -74,6 +74,7 @@ Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files,
   auto life = co_await begin_life();
   mount_options_.inherited_files.clear();
   mount_options_.earlier_lives.clear();
+  mount_options_.last_outline = {};
   CO_ASSIGN(life_, std::move(life));
   // The operator vouched for the outage that is over, not for the next.
   mount_options_.restore_reservation = false;

@@ -54,7 +54,11 @@ Connection::Connection(Filesystem& shared, ConnectionNumber its_number, Terms it
 Connection::~Connection() {
   filesystem.connections.erase(number);
   if (!session_) return;
-  fuse_session_unmount(session_);  // does nothing for a mount that libfuse did not make
+  // libfuse would unmount whatever is on the directory by now, unless its descriptor has ended. One
+  // that was never mounted counts as that.
+  const FileDescriptor unmounted(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
+  if (const int own = fuse_session_fd(session_); own >= 0) dup3(unmounted.number(), own, O_CLOEXEC);
+  fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 

@@ -17,6 +17,8 @@ constexpr int batch_requests = 8;  // then the array and the thread's other gues
 // core would seem too quiet to be moved off it.
 constexpr uint64_t kernels_part_in_bytes = 40 * KiB;
 constexpr uint64_t max_lock_waits = 64;
+// Beyond so many, what is left of a thread's table is for the connections that have no request.
+constexpr uint64_t shared_buffers = KeptRequests::of_a_thread.buffers - 2 * max_connections;
 constexpr Duration patience_with_a_notice = 1s;
 constexpr Duration look_at_guests_interval = 500ms;
 
@@ -29,7 +31,9 @@ bool waits_for_a_lock(const KeptRequests::Buffer& request) {
 }  // namespace
 
 Desk::Desk(EventLoop& its_loop, KeptRequests& its_requests)
-    : loop(its_loop), requests(its_requests), read_buffers(loop, 8 * MiB) {}
+    : loop(its_loop), requests(its_requests), read_buffers(loop, 8 * MiB) {
+  requests.set_bound(KeptRequests::of_a_thread.bytes());  // the lanes have their own
+}
 
 FileConnection::FileConnection(Filesystem& shared, std::deque<Desk>& desks, Setup setup)
     : Connection(shared, setup.number, setup.terms),
@@ -128,10 +132,10 @@ Task<> FileConnection::read_requests(std::vector<KeptRequests::Kept> inherited) 
     if (std::exchange(error, 0) == EAGAIN) {
       if (!readable_) readable_.emplace(desk().loop.context(), device());
       co_await completion([&](auto done) { readable_->async_wait(readable_->wait_read, done); });
-    } else if (!desk().requests.has_room()) {
+    } else if (!has_room()) {
       // Their lanes bound them, whatever they wait for.
       desk().requests.set_aside([](uint64_t) { return true; });
-      if (!desk().requests.has_room()) co_await lane.woken().wait_for(10ms);
+      if (!has_room()) co_await lane.woken().wait_for(10ms);
     } else if (!may_read(lane)) {
       co_await lane.wait(debt_);
     } else {
@@ -153,8 +157,14 @@ Task<> FileConnection::read_requests(std::vector<KeptRequests::Kept> inherited) 
   on_unmounted_();
 }
 
+bool FileConnection::has_room() const {
+  const KeptRequests& requests = desk().requests;
+  return requests.has_room() &&
+         (requests.count() < shared_buffers || running_ == lock_waits_ || must_read_on_);
+}
+
 bool FileConnection::may_read(const Lane& lane) const {
-  return desk().requests.has_room() && (lane.may_start(debt_) || must_read_on_);
+  return has_room() && (lane.may_start(debt_) || must_read_on_);
 }
 
 // Returns an errno, or 0 if there may be more.

@@ -62,6 +62,7 @@ class FileConnection final : public Connection, WorkerPool::Queue {
   Task<> wake_reader();
   Task<> travel_to(ThreadId thread);
   Task<> read_requests(std::vector<KeptRequests::Kept> inherited);
+  bool has_room() const;
   bool may_read(const Lane& lane) const;
   int read_batch(Lane& lane);
   void begin(KeptRequests::Kept kept, Lane& lane);

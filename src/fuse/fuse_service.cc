@@ -106,11 +106,11 @@ class FuseService final : public Service {
   Status give_up_inherited_mount() {
     spdlog::error(
         "the files that are open in {} now fail: the LUN holds another volume or an older copy, or "
-        "this daemon has another name or run directory than the last",
+        "this daemon has another run directory than the last",
         mount_.mountpoint().string());
     filesystem_.reset();
     mount_.end();
-    TRY(mount_.prepare());
+    TRY(mount_.prepare(mount_.host_name()));
     filesystem_.emplace(host_, mount_.records());
     return ok();
   }
@@ -158,7 +158,8 @@ class FuseService final : public Service {
 
   Task<> keep_a_keeper() {
     while (!connection_->stopping) {
-      const Result<int> connection = mount_.start_keeper(host_.saved_state().descriptors());
+      const Result<int> connection = mount_.start_keeper(host_.saved_state().descriptors(),
+                                                         host_.volume()->deadlines().stale_window);
       if (connection) {
         keeper_.assign(*connection);
         co_await completion([&](auto done) { keeper_.async_wait(keeper_.wait_read, done); });

@@ -1,17 +1,32 @@
 #include "fuse/kept_mount.h"
 
+#include <poll.h>
+
 #include "base/hooks.h"
+#include "layout/slot.h"
 #include "restart/saved_state.h"
 
 namespace atsfs::fuse {
 namespace {
 
-// The version is the file's first word, in every version.
+constexpr Duration least_patience = 20s;
+
+struct Heading {
+  uint64_t version;  // the file's first word, in every version
+  char host_name[max_host_name_bytes + 1];
+  VolumeOutline outline;
+};
+
 constexpr uint64_t version_bytes = 4 * KiB, records_bytes = 8 * GiB;
 constexpr uint64_t requests_bytes = KeptRequests::of_the_mount.bytes();
 constexpr uint64_t threads_bytes = KeptRequests::of_a_thread.bytes();
 constexpr uint64_t leading_bytes = version_bytes + records_bytes + requests_bytes;
 constexpr uint64_t table_bytes = leading_bytes + max_threads * threads_bytes;
+
+bool has_ended(const FileDescriptor& device) {
+  pollfd end{device.number(), 0};
+  return poll(&end, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -25,10 +40,11 @@ KeptMount::Table::Table(std::unique_ptr<MemoryFile> mapped)
   }
 }
 
-std::unique_ptr<KeptMount> KeptMount::inherit(KeeperOptions options) {
+Result<std::unique_ptr<KeptMount>> KeptMount::inherit(KeeperOptions options) {
   std::unique_ptr<KeptMount> mount(new KeptMount(std::move(options)));
   const std::optional<MountEntry> entry = mount_on(mount->mountpoint());
-  if (entry) mount->keeper_ = Keeper::find(entry->keeper_socket(), mount->mount_fds_);
+  if (!entry) return mount;
+  ASSIGN(mount->keeper_, Keeper::find(*entry, mount->mount_fds_));
   if (!mount->keeper_) return mount;
   mount->entry_ = *entry;
   mount->options_.mountpoint = entry->mountpoint;
@@ -39,15 +55,24 @@ Status KeptMount::read_table() {
   uint64_t version = 0;
   std::ignore = pread(mount_fds_.table.number(), &version, sizeof version, 0);
   TRY(check_saved_state_version(version, mountpoint()));
+  if (mount_fds_.is_cut_short) {
+    return fail(Code::busy, "the keeper of {} is late; try again", mountpoint().string());
+  }
   ASSIGN(auto file, MemoryFile::inherit(std::move(mount_fds_.table), table_bytes));
   return use_table(std::move(file));
 }
 
-Status KeptMount::prepare() {
+std::string KeptMount::host_name() const { return table_->file->memory().as<Heading>().host_name; }
+
+VolumeOutline& KeptMount::volume_outline() { return table_->file->memory().as<Heading>().outline; }
+
+Status KeptMount::prepare(const std::string& host_name) {
   ATSFS_ASSERT(!is_mounted());
   ASSIGN(options_.mountpoint, prepare_mountpoint(mountpoint()));
   ASSIGN(auto file, MemoryFile::create("atsfs-table", table_bytes));
-  file->memory().as<uint64_t>() = saved_state_version;
+  Heading& heading = file->memory().as<Heading>();
+  heading.version = saved_state_version;
+  host_name.copy(heading.host_name, max_host_name_bytes);
   return use_table(std::move(file));
 }
 
@@ -65,8 +90,10 @@ Status KeptMount::begin(int device) {
   return ok();
 }
 
-Result<int> KeptMount::start_keeper(FdStore& fd_store) {
-  Result<Keeper> next = Keeper::start(options_, mount_fds_, fd_store, keeper_);
+Result<int> KeptMount::start_keeper(FdStore& fd_store, Duration stale_window) {
+  KeeperOptions options = options_;
+  if (options.patience == 0s) options.patience = std::max(stale_window, least_patience);
+  Result<Keeper> next = Keeper::start(options, mount_fds_, fd_store, keeper_);
   // Whatever becomes of the next, or the last would end the mount under a daemon that serves it.
   const bool must_relieve_the_last = keeper_ && guard("daemon_relieves_the_last_keeper");
   if (must_relieve_the_last) keeper_->relieve();
@@ -80,6 +107,8 @@ void KeptMount::dismiss_keeper() {
 
 void KeptMount::let_go() {
   dismiss_keeper();
+  // Only a connection that lasts keeps its device number from the next mount on that directory.
+  if (has_ended(mount_fds_.device)) entry_ = {};
   mount_fds_.device = {};
   mount_fds_.listener = {};
 }

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "fuse/kept_requests.h"
+#include "layout/superblock.h"
 #include "machine/mount_table.h"
 #include "restart/keeper.h"
 #include "restart/kept_records.h"
@@ -22,7 +23,7 @@ namespace atsfs::fuse {
 class KeptMount {
  public:
   // The mount that a keeper holds there. If there is none, it is not mounted and has no table.
-  static std::unique_ptr<KeptMount> inherit(KeeperOptions options);
+  static Result<std::unique_ptr<KeptMount>> inherit(KeeperOptions options);
   KeptMount(const KeptMount&) = delete;
 
   const std::filesystem::path& mountpoint() const { return options_.mountpoint; }
@@ -40,12 +41,15 @@ class KeptMount {
   // Of an inherited mount. Code::unsupported if only the keeper's program can read it.
   Status read_table();
   FileDescriptor take_keepers_program() { return std::move(mount_fds_.program); }
+  // Under which it was mounted. Whoever takes another cannot go on with its open files.
+  std::string host_name() const;
+  VolumeOutline& volume_outline();
   // Checks that the directory is free, and makes a new table. Nothing may point into an old one.
-  Status prepare();
+  Status prepare(const std::string& host_name);
   // The directory has just been mounted through `device`.
   Status begin(int device);
   // Once this daemon serves, and again if its keeper dies. Returns Keeper::connection().
-  Result<int> start_keeper(FdStore& fd_store);
+  Result<int> start_keeper(FdStore& fd_store, Duration stale_window);
   // From here on the mount dies with this daemon.
   void dismiss_keeper();
   // Also closes the device, so that an unmount need not wait for any request.

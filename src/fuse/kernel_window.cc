@@ -1,12 +1,11 @@
 #include "fuse/kernel_window.h"
 
-#include <fcntl.h>
-#include <sys/mount.h>
 #include <unistd.h>
 
 #include <tuple>
 
 #include "base/threads.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -18,17 +17,8 @@ constexpr int64_t least_crowd = narrowest - 2 * max_threads;
 
 }  // namespace
 
-// The usual /sys/fs/fuse/connections may be missing or read-only, so we make a mount of our own.
 Status KernelWindow::take_control(const std::string& device_number) {
-  const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
-  if (!context || fsconfig(context.number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
-    return fail_with_errno(Code::denied, "cannot use fusectl");
-  }
-  const FileDescriptor connections(fsmount(context.number(), FSMOUNT_CLOEXEC, 0));
-  // A filesystem with no disk has the major number 0.
-  const std::string name = device_number.substr(device_number.find(':') + 1) + "/max_background";
-  setting_ = FileDescriptor(openat(connections.number(), name.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!setting_) return fail_with_errno(Code::denied, "cannot open {} in fusectl", name);
+  ASSIGN(setting_, open_fuse_control(device_number, "max_background"));
   return ok();
 }
 

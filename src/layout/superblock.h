@@ -63,6 +63,16 @@ struct Superblock {
 struct VolumeDescription {
   Superblock superblock;
   Geometry geometry;
+  bool is_from_copy = false;  // the superblock itself is damaged
+};
+
+// That in which the copy can be ahead of the superblock, after an upgrade or a grow that gave up.
+struct VolumeOutline {
+  uint64_t volume_id = 0;
+  Features features;
+  uint32_t regions = 0;
+
+  bool operator==(const VolumeOutline&) const = default;
 };
 
 // Code::invalid if this is no atsfs superblock, unsupported if it is of another format or has a

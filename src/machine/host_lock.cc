@@ -21,6 +21,8 @@ namespace {
 
 constexpr off_t version_offset = sizeof(uint64_t);      // after the token
 constexpr off_t witness_offset = 2 * sizeof(uint64_t);  // the id of its segment
+// The machine id, since a copy of the file is another lock; and two strings, each with its zero.
+constexpr off_t owner_offset = 64, mount_offset = owner_offset + sizeof(uint64_t);
 
 struct Witness {
   uint64_t machine_id, word;
@@ -112,6 +114,22 @@ Result<HostLock::Witnessed> HostLock::attach_witness() {
     }
   }
   return Witnessed{{witness, &witness->word}, is_new};
+}
+
+HostLock::Mount HostLock::last_mount() const {
+  uint64_t owner = 0;
+  std::ignore = pread(descriptor_, &owner, sizeof owner, owner_offset);
+  if (owner != machine_id_) return {};
+  std::string text(16 * KiB, 0);
+  std::ignore = pread(descriptor_, text.data(), text.size() - 2, mount_offset);
+  const std::string source = text.substr(0, text.find('\0'));
+  return {source, &text[source.size() + 1]};
+}
+
+void HostLock::note_mount(const Mount& mount) {
+  const std::string text = mount.source + '\0' + mount.mountpoint + '\0';
+  std::ignore = pwrite(descriptor_, text.data(), text.size(), mount_offset);
+  std::ignore = pwrite(descriptor_, &machine_id_, sizeof machine_id_, owner_offset);
 }
 
 HostLock::~HostLock() { close(descriptor_); }

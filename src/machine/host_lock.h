@@ -23,6 +23,12 @@ class HostLock {
   // Of the other files in its directory, or 0. See saved_state.h.
   uint64_t saved_version() const;
   Status set_saved_version(uint64_t version);
+  // The latest mount that a holder of this lock has made, if that could be noted.
+  struct Mount {
+    std::string source, mountpoint;
+  };
+  Mount last_mount() const;
+  void note_mount(const Mount& mount);
   // A word that each holder of this lock leaves to the next. It is in System V shared memory, so no
   // file that is put back takes it along.
   struct Witnessed {

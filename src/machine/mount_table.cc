@@ -1,5 +1,6 @@
 #include "machine/mount_table.h"
 
+#include <fcntl.h>
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
@@ -11,11 +12,14 @@
 #include <climits>
 #include <cstring>
 #include <fstream>
+#include <future>
 #include <iterator>
 #include <optional>
 #include <sstream>
+#include <thread>
 #include <vector>
 
+#include "base/units.h"
 #include "device/open.h"
 
 namespace atsfs {
@@ -23,6 +27,8 @@ namespace fs = std::filesystem;
 namespace {
 
 using enum MountRow::Kind;
+
+constexpr Duration longest_answer = 3s;
 
 // The kernel writes a space as \040.
 std::string unescape(std::string_view text) {
@@ -67,19 +73,55 @@ Result<fs::path> resolve(const fs::path& path) {
   return resolved;
 }
 
-}  // namespace
-
-MountRow mount_holding(const fs::path& path) {
-  MountRow best;
+std::vector<MountRow> read_table() {
+  std::vector<MountRow> rows;
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
-    std::optional<MountRow> row = parse_row(line);
-    if (!row) continue;
-    const fs::path& mountpoint = row->entry.mountpoint;
+    if (std::optional<MountRow> row = parse_row(line)) rows.push_back(std::move(*row));
+  }
+  return rows;
+}
+
+MountRow row_holding(const std::vector<MountRow>& rows, const fs::path& path) {
+  MountRow best;
+  for (const MountRow& row : rows) {
+    const fs::path& mountpoint = row.entry.mountpoint;
     bool holds = std::ranges::mismatch(mountpoint, path).in1 == mountpoint.end();
-    if (holds && mountpoint.native().size() >= best.entry.mountpoint.native().size()) best = *row;
+    if (holds && mountpoint.native().size() >= best.entry.mountpoint.native().size()) best = row;
   }
   return best;
+}
+
+// Of a mount for which nobody listens. Silence means death only if we could have reached a
+// listener.
+bool is_served(const MountEntry& mount) {
+  std::packaged_task<bool()> ask([path = mount.mountpoint] {
+    struct statvfs unused;
+    return statvfs(path.c_str(), &unused) == 0 || (errno != ENOTCONN && errno != ECONNABORTED);
+  });
+  std::future<bool> answer = ask.get_future();
+  std::thread(std::move(ask)).detach();
+  if (answer.wait_for(longest_answer) == std::future_status::ready) return answer.get();
+  return access(mount.keeper_socket().c_str(), W_OK) != 0;
+}
+
+}  // namespace
+
+MountRow mount_holding(const fs::path& path) { return row_holding(read_table(), path); }
+
+// The usual /sys/fs/fuse/connections may be missing or read-only, so we make a mount of our own.
+Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::string_view name) {
+  const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
+  if (!context || fsconfig(context.number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return fail_with_errno(Code::denied, "cannot use fusectl");
+  }
+  const FileDescriptor connections(fsmount(context.number(), FSMOUNT_CLOEXEC, 0));
+  // A filesystem with no disk has the major number 0.
+  const std::string path =
+      fmt::format("{}/{}", device_number.substr(device_number.find(':') + 1), name);
+  FileDescriptor control(openat(connections.number(), path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!control) return fail_with_errno(Code::denied, "cannot open {} in fusectl", path);
+  return control;
 }
 
 bool detach(const fs::path& mountpoint) {
@@ -100,6 +142,22 @@ bool MountEntry::is_in_place() const {
   const MountRow row = mount_holding(mountpoint);
   return row.kind == volume && row.entry.mountpoint == mountpoint &&
          row.entry.device_number == device_number;
+}
+
+void MountEntry::fail_every_request() const {
+  if (!is_in_place()) return;
+  const std::vector<MountRow> rows = read_table();
+  for (const auto& [entry, kind] : rows) {
+    if (kind != file) continue;
+    const fs::path image = entry.source.substr(file_mount_prefix.size());
+    if (row_holding(rows, image).entry.device_number != device_number) continue;
+    // Not by its path, which a user may own.
+    if (const auto abort = open_fuse_control(entry.device_number, "abort"))
+      std::ignore = write(abort->number(), "1", 1);
+  }
+  // The dead mount is kept busy so that it stays, or files would land on the local disk.
+  const FileDescriptor busy(open(mountpoint.c_str(), O_PATH | O_CLOEXEC));
+  if (busy) umount2(mountpoint.c_str(), MNT_FORCE);
 }
 
 fs::path MountEntry::control_socket() const {
@@ -126,10 +184,10 @@ std::optional<MountEntry> mount_on(const fs::path& mountpoint) {
 Result<fs::path> prepare_mountpoint(const fs::path& mountpoint) {
   ASSIGN(fs::path path, resolve(mountpoint));
   if (std::optional<MountEntry> mount = mount_on(path)) {
-    struct statvfs unused;
-    if (statvfs(path.c_str(), &unused) == 0 || (errno != ENOTCONN && errno != ECONNABORTED)) {
+    if (is_served(*mount)) {
       return fail(Code::busy, "{} is already mounted on {}", mount->source, path.string());
     }
+    mount->fail_every_request();
     if (!detach(path)) {
       return fail(Code::denied, "cannot detach the dead mount on {0}. Run `umount -l {0}` as root",
                   path.string());

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "base/result.h"
 
 namespace atsfs {
@@ -22,6 +23,9 @@ struct MountEntry {
   std::filesystem::path keeper_socket() const;
   // Whether it is still what is mounted there.
   bool is_in_place() const;
+  // For a mount that nobody will serve again, and for its file exports. Closing /dev/fuse does that
+  // too, unless a process that cannot die has it open.
+  void fail_every_request() const;
 };
 
 // A file export has the type of its volume's mount, and a source that begins so.
@@ -43,8 +47,11 @@ std::optional<MountEntry> mount_on(const std::filesystem::path& mountpoint);
 // Unmounts, even if files are open.
 bool detach(const std::filesystem::path& mountpoint);
 
+// One of the files that fusectl has for a mount, to write to.
+Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::string_view name);
+
 // Checks that `mountpoint` is a free directory, after detaching what a dead daemon left there.
-// Returns its canonical path.
+// Returns its canonical path. Neither a daemon nor a keeper may be listening for that mount.
 Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mountpoint);
 
 // Where a user's daemons keep their sockets and locks.

@@ -5,7 +5,6 @@
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
-#include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -17,7 +16,6 @@
 
 #include "base/assert.h"
 #include "machine/fd_message.h"
-#include "machine/mount_table.h"
 #include "machine/process.h"
 
 namespace atsfs {
@@ -171,19 +169,15 @@ bool is_dismissed_by(const FileDescriptor& daemon) {
   return TEMP_FAILURE_RETRY(read(daemon.number(), &byte, 1)) == 1;
 }
 
+bool has_hung_up(const FileDescriptor& connection) {
+  pollfd end{connection.number(), POLLRDHUP};
+  return poll(&end, 1, 0) != 0;
+}
+
 // Nothing if that process has hung up, since its id may then be another's.
 FileDescriptor program_of(pid_t process, const FileDescriptor& connection) {
   FileDescriptor program(open(fmt::format("/proc/{}/exe", process).c_str(), O_PATH | O_CLOEXEC));
-  pollfd end{connection.number(), POLLRDHUP};
-  return poll(&end, 1, 0) == 0 ? std::move(program) : FileDescriptor();
-}
-
-// Closing our descriptor does that too, unless a process that cannot die has another. The dead
-// mount is kept busy so that it stays, or files would land on the local disk.
-void fail_every_request(const MountEntry& mount) {
-  if (!mount.is_in_place()) return;
-  const FileDescriptor busy(open(mount.mountpoint.c_str(), O_PATH | O_CLOEXEC));
-  if (busy) umount2(mount.mountpoint.c_str(), MNT_FORCE);
+  return has_hung_up(connection) ? FileDescriptor() : std::move(program);
 }
 
 // Until a daemon serves again, or the directory is unmounted. Fails if neither comes in time.
@@ -204,7 +198,7 @@ Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>
     successor = successor ? FileDescriptor() : greet_caller(held);
     alone_since = Clock::now();
   }
-  if (mount) fail_every_request(*mount);
+  if (mount) mount->fail_every_request();
   // So that it is started again, and mounts anew.
   if (const pid_t late = peer_credentials(successor.number()).pid; late > 0) kill(late, SIGKILL);
   return fail(Code::not_ready,
@@ -214,18 +208,26 @@ Status wait_for_successor(const KeeperOptions& options, const Result<MountEntry>
 
 }  // namespace
 
-std::optional<Keeper> Keeper::find(const fs::path& socket, MountFds& mount_fds) {
+Result<std::optional<Keeper>> Keeper::find(const MountEntry& mount, MountFds& mount_fds) {
   FileDescriptor connection = new_socket();
   const int on = 1;  // SO_PEERCRED would name the daemon that made the listener
   setsockopt(connection.number(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on);
-  if (call_with_address(connect, connection, socket) != 0 ||
-      !becomes_readable(connection.number())) {
-    return std::nullopt;
+  const auto busy = fail(Code::busy,
+                         "{} is already mounted on {}. If its daemon has ended, then its keeper is "
+                         "late: try again",
+                         mount.source, mount.mountpoint.string());
+  // Each caller that has given up stays in the listener's queue, which may thus be full.
+  limit_waiting(connection, SO_SNDTIMEO);
+  if (call_with_address(connect, connection, mount.keeper_socket()) != 0) {
+    if (errno == ECONNREFUSED || errno == ENOENT) return std::nullopt;
+    return busy;
   }
+  if (!becomes_readable(connection.number())) return busy;
   char byte = 0;
   FdMessage greeting = receive_fd_message(connection.number(), {&byte, 1});
   std::vector<FileDescriptor>& given = greeting.descriptors;
-  if (given.size() < 3) return std::nullopt;
+  if (greeting.bytes < 0 && errno == ECONNRESET) return std::nullopt;  // the listener was closed
+  if (given.size() < 3) return busy;
   mount_fds.device = std::move(given[0]);
   mount_fds.table = std::move(given[1]);
   mount_fds.listener = std::move(given[2]);
@@ -233,6 +235,7 @@ std::optional<Keeper> Keeper::find(const fs::path& socket, MountFds& mount_fds) 
   limit_waiting(connection, SO_RCVTIMEO);
   while (true) {
     std::optional<FdStoreNote> note = receive_note(connection.number());
+    mount_fds.is_cut_short = !note && !has_hung_up(connection);
     if (!note || !note->descriptor) break;
     mount_fds.stored_fds[note->id] = std::move(note->descriptor);
   }

@@ -18,6 +18,7 @@
 #include "base/file_descriptor.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "machine/mount_table.h"
 #include "restart/fd_store.h"
 #include "restart/page_expiry.h"
 
@@ -26,8 +27,8 @@ namespace atsfs {
 struct KeeperOptions {
   std::filesystem::path mountpoint;
   // How long it waits for a daemon to come. One that has come has six times as long to serve,
-  // counted from when the last one that served died.
-  Duration patience = 20s;
+  // counted from when the last one that served died. With 0, the daemon chooses.
+  Duration patience{};
   // If no service manager restarts the daemon, the keeper runs this command.
   std::vector<std::string> restart_command;
 };
@@ -37,17 +38,19 @@ struct MountFds {
   FileDescriptor device;    // /dev/fuse
   FileDescriptor table;     // see kept_mount.h
   FileDescriptor listener;  // where the next daemon asks for these
-  // These two only on the way to a daemon.
+  // These three only on the way to a daemon.
   FileDescriptor program;  // the keeper's own, which can read all the rest
   StoredFds stored_fds;
-  PageExpiry page_expiry;  // and this only to a keeper
+  bool is_cut_short = false;  // the keeper has more of those
+  PageExpiry page_expiry;     // and this only to a keeper
 };
 
 // A daemon's connection to a keeper. If it just closes, the keeper takes the daemon for dead.
 class Keeper {
  public:
-  // The one that listens on `socket`, and what it holds.
-  static std::optional<Keeper> find(const std::filesystem::path& socket, MountFds& mount_fds);
+  // That mount's, and what it holds. Nothing if it has neither a keeper nor a daemon. Code::busy if
+  // one of them is there and does not pass it on.
+  static Result<std::optional<Keeper>> find(const MountEntry& mount, MountFds& mount_fds);
   static Result<FileDescriptor> listen(const std::filesystem::path& socket);
   static Result<Keeper> start(const KeeperOptions& options, const MountFds& mount_fds,
                               FdStore& fd_store, const std::optional<Keeper>& to_relieve);

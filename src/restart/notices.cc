@@ -1,11 +1,13 @@
 #include "restart/notices.h"
 
 #include <linux/fuse.h>
+#include <sys/prctl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <asio/post.hpp>
 #include <atomic>
+#include <csignal>
 
 #include "base/hooks.h"
 #include "machine/child_call.h"
@@ -49,7 +51,12 @@ void send_from_a_child(int mounts_device, int device, const std::function<void(i
       device == mounts_device ? FileDescriptor() : borrow_descriptor(device);
   if (device != mounts_device) device = borrowed.number();
   if (!guard("size_notice_lets_the_daemon_end")) return notice(device);
-  call_in_a_child([&] { return notice(device), 0; });
+  call_in_a_child([&, daemon = getpid()] {
+    const bool is_a_child = getpid() != daemon;
+    if (is_a_child) prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (!is_a_child || getppid() == daemon) notice(device);
+    return 0;
+  });
 }
 
 }  // namespace

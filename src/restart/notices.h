@@ -3,6 +3,8 @@
 // The kernel locks pages for both, and no signal ends the wait for one. The page's reader may be
 // waiting for us. A thread that waited so would keep a killed daemon from ending, and so its
 // successor from starting. So a child process sends each notice, and holds nothing but /dev/fuse.
+// That keeps the connection up. So the child dies with the daemon where the kernel lets it, and
+// whoever gives a mount up aborts its connections (machine/mount_table.h).
 #pragma once
 
 #include <asio/thread_pool.hpp>

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/hooks.h"
+#include "machine/child_call.h"
 #include "restart/notices.h"
 
 namespace atsfs {
@@ -39,6 +40,7 @@ std::atomic<size_t> droppers = 0;
 void* drop_pages(void* share) {
   const std::unique_ptr<std::shared_ptr<Batch>> owner(static_cast<std::shared_ptr<Batch>*>(share));
   Batch& batch = **owner;
+  isolate_this_thread(batch.device);  // or a keeper that is killed would seem to listen still
   for (size_t next = 0; (next = batch.taken++) < batch.pages.size();) {
     tell_kernel_to_drop(batch.device, batch.pages[next].node, batch.pages[next].range);
   }

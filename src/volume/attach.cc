@@ -1,5 +1,7 @@
 #include "volume/attach.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "claim/fencing.h"
@@ -14,9 +16,16 @@ Task<Result<VolumeDescription>> read_superblock(Device& device, Sector address) 
   co_return decode_superblock(bytes, address);
 }
 
+// With timed fencing, nothing shows that the LUN has not been given to something else.
+bool may_stand_in(const VolumeDescription& copy, const VolumeOutline& last) {
+  return !copy.superblock.timed_fencing &&
+         last == VolumeOutline{copy.geometry.volume_id, copy.superblock.features,
+                               copy.geometry.regions};
+}
+
 }  // namespace
 
-Task<Result<VolumeDescription>> read_description(Device& device) {
+Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last) {
   if (device.info().sectors <= superblock_copy_address.value) {
     co_return fail(Code::invalid, "this LUN is too small to hold an atsfs volume");
   }
@@ -24,7 +33,10 @@ Task<Result<VolumeDescription>> read_description(Device& device) {
   if (failed_with(volume, Code::damaged) || failed_with(volume, Code::io) ||
       failed_with(volume, Code::invalid)) {
     auto copy = co_await read_superblock(device, superblock_copy_address);
-    if (copy) {
+    if (copy && may_stand_in(*copy, last)) {
+      volume = std::move(copy);
+      volume->is_from_copy = true;
+    } else if (copy) {
       co_return fail(
           Code::damaged,
           "the superblock is damaged, but its copy is intact; unless the LUN has been given to "
@@ -59,9 +71,13 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vec
   co_return true;
 }
 
-Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation) {
+Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation,
+                                       VolumeOutline last) {
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
-  CO_ASSIGN(VolumeDescription volume, co_await read_description(device));
+  CO_ASSIGN(VolumeDescription volume, co_await read_description(device, last));
+  if (volume.is_from_copy) {
+    spdlog::warn("the superblock is damaged, so this restart uses its copy; see 'atsfs check'");
+  }
   CO_TRY(require_no_repair(volume.superblock));
   device.trust_preemption_on(volume.superblock.drains_on);
   device.share_resets_at(reset_board_address);

@@ -6,8 +6,9 @@
 
 namespace atsfs {
 
-// The superblock, checked against the size of the LUN.
-Task<Result<VolumeDescription>> read_description(Device& device);
+// The superblock, checked against the size of the LUN. A restarted daemon knows the `last` that its
+// predecessor ran with, and so may go on from a copy that agrees, as that one would have gone on.
+Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last = {});
 
 // Registers `key` if the LUN is reserved by atsfs, and says whether it did. Refuses a LUN that
 // something else has reserved.
@@ -17,6 +18,7 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vec
 
 // For a host: the volume, with `key` registered under a standing reservation unless the volume has
 // timed fencing. Nothing is written to the medium.
-Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation);
+Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation,
+                                       VolumeOutline last = {});
 
 }  // namespace atsfs

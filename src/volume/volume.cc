@@ -49,7 +49,10 @@ struct Volume::Parts {
 
   std::shared_ptr<Image> image_for(const Token& token);
   Task<Status> join(HostIdentity identity);
-  Task<> watch_superblock();
+  VolumeOutline outline() const {
+    return {session.geometry().volume_id, session.features(), session.geometry().regions};
+  }
+  Task<> watch_superblock(std::function<void(VolumeOutline)> save_outline);
   Task<Status> give_everything_back();
 
   HostSession session;
@@ -85,11 +88,12 @@ Task<Status> Volume::Parts::join(HostIdentity identity) {
   co_return co_await journal.start(first);
 }
 
-Task<> Volume::Parts::watch_superblock() {
+Task<> Volume::Parts::watch_superblock(std::function<void(VolumeOutline)> save_outline) {
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
     if (tick % ticks_between_superblocks == 0 || is_behind_on_features(session, registry)) {
       (void)co_await session.reread_superblock();
     }
+    if (save_outline) save_outline(outline());
   }
 }
 
@@ -124,7 +128,8 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   }
   const HostIdentity identity{options.host_name, options.machine_id,
                               make_key(KeyKind::host, runtime.random()), options.version};
-  auto description = co_await attach(device, identity.key, options.restore_reservation);
+  auto description =
+      co_await attach(device, identity.key, options.restore_reservation, options.last_outline);
   Status allowed = description ? ok() : fail(description.error());
   if (allowed) allowed = require_features(description->superblock.features, options.known_features);
   if (!allowed) (void)co_await device.unregister_key();
@@ -144,7 +149,8 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   parts.locks.start();
   parts.attributes.start();
   parts.checkpointer.start();
-  parts.session.background().spawn(parts.watch_superblock());
+  if (options.save_outline) options.save_outline(parts.outline());
+  parts.session.background().spawn(parts.watch_superblock(options.save_outline));
   co_return volume;
 }
 
@@ -174,6 +180,8 @@ std::string Volume::why_fenced() const {
 Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 
+Deadlines Volume::deadlines() const { return parts_->session.superblock().deadlines(); }
+VolumeOutline Volume::outline() const { return parts_->outline(); }
 Lineage Volume::lineage() const { return parts_->membership.lineage(); }
 
 Adopted Volume::adopted(FileId file) const { return parts_->adoption.find(file); }

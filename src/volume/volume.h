@@ -48,6 +48,9 @@ struct MountOptions {
   // The files that a killed daemon had open. What it held of them is adopted: see adoption.h.
   std::vector<InheritedFile> inherited_files;
   std::vector<Incarnation> earlier_lives;  // see LeaseContext
+  // What that daemon last gave to `save_outline`, as it did with each heartbeat. See attach.h.
+  VolumeOutline last_outline;
+  std::function<void(VolumeOutline)> save_outline;
 };
 
 struct SpaceUsage {
@@ -187,6 +190,8 @@ class Volume {
   // Switches on `wanted` and all that this host knows, and returns those that were off. Code::busy
   // while a host lacks one.
   Task<Result<Features>> switch_on(Features wanted);
+  Deadlines deadlines() const;
+  VolumeOutline outline() const;
   Task<Result<Deadlines>> change_deadlines(Deadlines asked);  // see cluster/feature_switch.h
   Features features() const;  // those that this host has heard to be on
 

@@ -23,6 +23,7 @@ TYPES = {
     "cluster/succession.cc": ["Succession::RestartRecord"],
     "export/disk_state.cc": ["vhost::DiskState"],
     "restart/kept_records.cc": ["(anonymous namespace)::Entry"],
+    "fuse/kept_mount.cc": ["fuse::(anonymous namespace)::Heading"],
     "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer", "fuse::KeptRequests::EverUsed"],
     "fuse/nodes.cc": ["fuse::Node::Saved"],
     "fuse/open_files.cc": ["fuse::(anonymous namespace)::SavedOpening", "Token", "ByteLock"],

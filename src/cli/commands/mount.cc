@@ -115,12 +115,14 @@ std::string installed_program() {
   return path;
 }
 
+bool is_from_a_keeper(const std::string& word) { return word.starts_with("--started-in="); }
+
 // No service manager watches a daemon in the background, so its keeper starts the next one.
 void restart_as_started(KeeperOptions& keeper) {
   keeper.restart_command = {installed_program(), "--started-in=" + starting_directory()};
   for (const std::string& word : command_line() | std::views::drop(1)) {
     // The operator vouched for the outage that is over, not for the next.
-    if (word == "--restore-reservation" || word.starts_with("--started-in=")) continue;
+    if (word == "--restore-reservation" || is_from_a_keeper(word)) continue;
     keeper.restart_command.push_back(word);
   }
 }
@@ -147,6 +149,28 @@ Status read_table_or_step_aside(fuse::KeptMount& mount, const Options& options, 
   return fail_with_errno(Code::io, "cannot start the earlier atsfs");
 }
 
+// The machine's name may have changed, or the settings.
+void keep_the_name(const fuse::KeptMount& mount, std::string& name) {
+  const std::string kept = mount.host_name();
+  if (choose_host_name(name).value_or("") != kept) {
+    spdlog::warn("this host stays {} until {} is unmounted", kept, mount.mountpoint().string());
+  }
+  name = kept;
+}
+
+// The lock is free between two daemons, but then it is the successor's.
+Status require_no_kept_mount(const HostLock& lock) {
+  const HostLock::Mount last = lock.last_mount();
+  const std::optional<MountEntry> entry = mount_on(last.mountpoint);
+  if (!entry || entry->source != last.source) return ok();
+  MountFds unused;
+  if (const auto keeper = Keeper::find(*entry, unused); keeper && !*keeper) return ok();
+  return fail(Code::busy,
+              "this host has the volume mounted on {}, which waits for its next daemon. Mount it "
+              "there, or unmount that",
+              last.mountpoint);
+}
+
 Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMount& mount,
              const fs::path& run_directory, HostLock& lock) {
   EventLoop loop;
@@ -170,7 +194,6 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
 }
 
 Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
-  ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
   DaemonOptions daemon{.device = login_options(), .on_ready = [&] { startup.announce_ready(log); }};
   daemon.exit_at_once = [&](const Error& error) {
     spdlog::error("{}. Open files wait for the next daemon", error.message);
@@ -182,20 +205,31 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   if (!secret_file.empty()) secret_file = full_path(secret_file);
   // Before the array is asked anything, so that a keeper knows that somebody is trying.
   options.keeper.mountpoint = full_path(options.mountpoint);
-  const std::unique_ptr<fuse::KeptMount> mount = fuse::KeptMount::inherit(options.keeper);
+  ASSIGN(const std::unique_ptr<fuse::KeptMount> mount, fuse::KeptMount::inherit(options.keeper));
+  if (std::ranges::any_of(command_line(), is_from_a_keeper) && !mount_on(mount->mountpoint())) {
+    return fail(Code::not_found, "{} has been unmounted meanwhile", options.mountpoint);
+  }
   if (mount->is_mounted()) {
     TRY(read_table_or_step_aside(*mount, options, log));
     options.wait_for_lun = 0s;  // the keeper decides how long open files wait
+    keep_the_name(*mount, options.mount.host_name);
   }
+  ASSIGN(options.mount.host_name, choose_host_name(options.mount.host_name));
   ASSIGN(const fs::path run_directory, choose_run_directory(options, daemon.device));
   // Before any login, which would end the sessions of a daemon that is still running.
   ASSIGN(std::unique_ptr<HostLock> lock, HostLock::acquire(run_directory));
   daemon.is_supervised = options.background || getenv("NOTIFY_SOCKET");
   daemon.has_inherited_mount = mount->is_mounted();
-  if (!mount->is_mounted()) TRY(mount->prepare());
+  if (!mount->is_mounted()) {
+    TRY(require_no_kept_mount(*lock));
+    TRY(mount->prepare(options.mount.host_name));
+    lock->note_mount({options.url, mount->mountpoint()});
+  }
   daemon.mountpoint = mount->mountpoint();
   daemon.device.mountpoint = daemon.mountpoint;
   daemon.mount = options.mount;
+  daemon.mount.last_outline = mount->volume_outline();
+  daemon.mount.save_outline = [&](VolumeOutline outline) { mount->volume_outline() = outline; };
   daemon.device.sessions = options.sessions;
   daemon.workers = options.workers;
   if (options.eager_workers) daemon.use_of_workers = WorkerPool::Use::always;
@@ -298,14 +332,15 @@ Action define(CLI::App& app) {
   app.add_option("--run-directory", options->run_directory,
                  "For this host's lock, exports and restart record; in RAM (one under /run/atsfs)")
       ->type_name("DIRECTORY");
-  add_duration_option(
-      app, "--restart-wait", options->keeper.patience,
-      "How long open files wait for a daemon that has died to be started again (20s)");
+  add_duration_option(app, "--restart-wait", options->keeper.patience,
+                      "How long open files wait for a daemon that has died to be started again "
+                      "(the stale window, and at least 20s)");
   // It brings guests back after a power cut however late the array is; there is no figure. It is
   // off so that a wrong URL fails at once. Turn it on for a mount at boot, as the package's unit
   // does. See journal/whole-hosts.md.
   add_duration_option(app, "--wait-for-lun", options->wait_for_lun,
-                      "How long to keep looking for a LUN that is not there yet (0s)");
+                      "How long to keep looking for a LUN that is not there yet (0s)")
+      ->envname("ATSFS_WAIT_FOR_LUN");
   // It lets a volume mount again after the array has lost its reservation; there is nothing to
   // measure. It is off because nothing then keeps a paused host's writes out. Give it once, when
   // every host is surely stopped. It has no journal entry: see docs/runbook.md.

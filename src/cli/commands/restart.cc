@@ -5,7 +5,7 @@
 namespace atsfs::cli {
 namespace {
 
-constexpr Duration longest_answer = 10s;
+constexpr Duration longest_answer = 10s, longest_look = 3s;
 constexpr int exit_other_version = 3;
 
 struct Options {
@@ -22,6 +22,11 @@ Result<int> run(const Options& options) {
   if (!can) {
     say(stderr, "atsfs restart: {}\n", can.error().message);
     return exit_other_version;
+  }
+  // An array that does not answer is no obstacle, since the next daemon waits for it.
+  const Result<Json> looked = call_daemon(mountpoint, {{"command", "check-restart"}}, longest_look);
+  if (failed_with(looked, Code::damaged)) {
+    return fail(Code::damaged, "the next daemon could not start: {}", looked.error().message);
   }
   if (options.only_checks) return 0;
   if (!before.value("is_supervised", false)) {

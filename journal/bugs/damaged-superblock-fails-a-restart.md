@@ -1,0 +1,21 @@
+# A restart with a damaged sector 0 ends every guest
+
+Broken: that a restart only delays calls. Fixed for volumes with reservations. Found by the review of c8361e0.
+
+**How it showed.** Hosts ran on and `atsfs restart --check` passed, but the next daemon refused the volume.
+
+**Cause.** No mount believes the copy: the LUN may have been given to something else, and an upgrade or a grow that gave
+up leaves the copy ahead of what the hosts know.
+
+**Fix.** The mount's table has the volume's id, features and size as the daemon runs with them. A successor goes on from
+a copy that agrees, under a standing reservation. Otherwise `atsfs restart` refuses. Still open: a crash in those other
+cases.
+
+**Test.** `test_a_restart_outlasts_a_damaged_first_sector`, whose write hangs without the fix;
+`test_a_restart_is_refused_if_the_copy_may_not_stand_in`, whose check passes; and
+`test_no_restart_believes_a_copy_that_a_grow_has_left_ahead`, for the fix's limit.
+`test_a_crash_with_timed_fencing_outlasts_a_damaged_first_sector` is expected to fail.
+
+**Cost.** `atsfs restart` reads a sector, and waits up to 3 s for it. The saved state has a new field.
+
+**Attacks.** None yet.
