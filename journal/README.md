@@ -140,6 +140,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with files' times, a guest's write cache and exports of replaced images](reviews/changed-tests-times.md)
 - [The tests that changed with torn small writes](reviews/changed-tests-torn.md)
 - [The tests that changed with portals, borrowed keys, late notices and groups](reviews/changed-tests-portals.md)
+- [The tests that changed with files' ends, the stopped clock and racing names](reviews/changed-tests-answers.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)
 - [The third independent check](reviews/third-check.md)

@@ -16,4 +16,6 @@ sends anything. The kernel gives a longer one a short count.
 
 **Cost.** A write that is refused may keep one zeroed block. A socket's write of over 1 MiB locks each block apart.
 
-**Attacks.** None yet.
+**Attacks.** On a full volume, a byte model found nothing foreign after ENOSPC. But an append that a thin array refuses also
+gets ENOSPC, and the file grows by zeros, which the next append then follows: at all three lengths that were tried, as before
+the fix.

@@ -14,4 +14,4 @@ the fix.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Both caps held in 100 races, half of them on one host, while a third host changed the file's other attributes.

@@ -16,4 +16,5 @@ size without the fix.
 **Cost.** A `stat` of a file that another host is writing takes four more reads as a rule, of that host's slot and its
 journal. It waits for nobody, but fails if the array cannot read them.
 
-**Attacks.** None yet.
+**Attacks.** A peer's `stat` gave each of 36 sizes at once after its fsync, and a descriptor that was opened next could write
+once the writer had gone. Beside a busy writer a `stat` took 5 ms, and 3 ms before the fix.

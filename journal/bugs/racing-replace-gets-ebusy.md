@@ -16,4 +16,5 @@ gets EBUSY without the fix.
 
 **Cost.** The loser still waits for 2 s.
 
-**Attacks.** None yet.
+**Attacks.** [Racing changes](two-renames-deadlock.md) got no EBUSY. A model of each client's own names, some of them held
+open, stayed exact through 153 faults.

@@ -18,4 +18,5 @@ to fail.
 
 **Cost.** After a restart, such a file waits until the array has zeroed its reservation again.
 
-**Attacks.** None yet.
+**Attacks.** A reservation of 20 GiB outlived a restart, two more in a row, a close and a peer's write. The first write after
+a restart took 0.3 s. A byte model with reservations and restarts found no old bytes beyond an end.

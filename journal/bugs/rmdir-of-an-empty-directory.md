@@ -17,4 +17,5 @@ without the fix.
 **Cost.** A host of 0.2 does wait under its lock. If its create meets such an rmdir, both wait for 75 s, and one gets
 EAGAIN.
 
-**Attacks.** None yet.
+**Attacks.** [Racing changes](two-renames-deadlock.md) left no name in a directory that had gone. Two hosts that tried
+without pause to remove a full directory did not starve a third host's creates in it: the slowest of 205 took 0.5 s.

@@ -17,4 +17,5 @@ without the fix.
 
 **Cost.** Such a change locks its names twice.
 
-**Attacks.** None yet.
+**Attacks.** Six programs on three hosts made 20,000 renames, creates and removals of 14 paths, through 20 restarts. None
+took over 0.3 s or got EAGAIN, and the volume was consistent.

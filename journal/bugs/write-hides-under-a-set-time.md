@@ -19,4 +19,5 @@ without the fix. `test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_
 **Cost.** A checkpoint for that first change, and a read and a compare-and-write for each change of an extended attribute. A
 crash between those two leaves ctime as it was. A ctime may be a nanosecond late.
 
-**Attacks.** None yet.
+**Attacks.** The other way was tried: a set time must not move without a write. It stayed through `cp -a`, `rsync -a`, `tar
+x` and `install -p`, and through a later stat, seek, read, fsync, lock, chmod, setxattr or empty write.

@@ -17,4 +17,6 @@ the fix.
 **Cost.** A read and a compare-and-write for each truncate that cuts into mapped blocks, and a read for each batch of frees.
 A peer's read that meets a truncate begins again.
 
-**Attacks.** None yet.
+**Attacks.** A peer followed a file that was cut and grown through restarts and deaths, and read no zero. Nor did it in 12
+truncates whose daemon was killed: a restart changes the lease's writer, which ends every view. Beside a tight loop of
+truncates, 629 reads of a MiB all succeeded, at 40% of the old rate.

@@ -21,4 +21,7 @@ zero without the fix. The scenario `a_new_leaf_or_map_block_costs_no_round_trip`
 **Cost.** One more round trip for a write past the end, which a qcow2 image makes as it grows. A copy within the mount has
 one MiB under way, not 16.
 
-**Attacks.** None yet.
+**Attacks.** Followers on two hosts made 39,000 reads beside 20,000 appends, asynchronous writes, copies and truncates,
+through 152 restarts, deaths, drops and stalls. None read a zero, and no acknowledged byte was lost. Three runs of a byte
+model on a tight volume held, and so did qcow2 chains through 101 faults. A write that fails [does leave
+zeros](failed-append-leaves-a-part.md).
