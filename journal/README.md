@@ -139,6 +139,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with iSCSI names, kernel paths, `qualify`, `format` and the repair](reviews/changed-tests-names.md)
 - [The tests that changed with files' times, a guest's write cache and exports of replaced images](reviews/changed-tests-times.md)
 - [The tests that changed with torn small writes](reviews/changed-tests-torn.md)
+- [The tests that changed with what tenants can do to each other](reviews/changed-tests-tenants.md)
 - [The tests that changed with portals, borrowed keys, late notices and groups](reviews/changed-tests-portals.md)
 - [The tests that changed with files' ends, the stopped clock and racing names](reviews/changed-tests-answers.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)

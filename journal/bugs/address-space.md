@@ -14,4 +14,5 @@ finds 10 TiB mapped without the fix. `src/vhost/mapping_test.cc` tests the sum, 
 
 **Cost.** A guest with more than twice its host's memory needs a file.
 
-**Attacks.** None yet.
+**Attacks.** By reading only: a guest with room to plug in more than twice its host's memory used to be served, and is now
+refused. The test fails with the earlier program.

@@ -17,4 +17,5 @@ without their part.
 
 **Cost.** A scrape can wait 2 s. Entries that an earlier daemon made are counted against nobody.
 
-**Attacks.** None yet.
+**Attacks.** By reading only: one QEMU can use up the entries of all guests that run as its user, as it already could their
+openings. The three tests fail with the earlier program.

@@ -14,4 +14,5 @@ without the fix.
 
 **Cost.** A guest that is over its own share can have its own fsync refused.
 
-**Attacks.** None yet.
+**Attacks.** With 19,000 reads of one user queued, another's write was answered, and the daemon stayed at 147 MiB. The tests of
+floods pass, and this one fails with the earlier program.

@@ -13,4 +13,5 @@ without the fix.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** By reading only: the outlet replaces every ASCII control character, and leaves other bytes. The test fails with the
+earlier program.

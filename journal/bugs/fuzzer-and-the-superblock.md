@@ -13,4 +13,5 @@ it does not know, and the fuzzer can put either in the superblock.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** By reading only: the check still refuses a write that changes nothing, any other field, or more than one sector. The
+fuzzer was not run.

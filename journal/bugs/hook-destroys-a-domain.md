@@ -15,4 +15,5 @@ first fix tried: libvirt may run in a PID namespace.
 
 **Cost.** Before Linux 6.9, the hook ends a domain only if libvirt and the daemon share a PID namespace.
 
-**Attacks.** None yet.
+**Attacks.** Reading found no way to have a stranger's answer taken for the domain's. The test fails with the earlier hook.
+Neither a kernel before 6.9 nor libvirt in a PID namespace was tried.

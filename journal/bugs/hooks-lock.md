@@ -13,4 +13,4 @@ fix.
 
 **Cost.** After an upgrade the old watcher may run beside a new one.
 
-**Attacks.** None yet.
+**Attacks.** By reading only: nobody but root can make or open the new file. The test fails with the earlier hook.

@@ -16,4 +16,5 @@ without the fix, and in `test_a_link_in_place_of_a_sockets_directory_leads_the_d
 
 **Cost.** A socket's name may have 82 bytes, and `ss` shows its directory as a descriptor.
 
-**Attacks.** None yet.
+**Attacks.** A path through `/proc/PID/root` was followed by the link's text, so the socket was made outside that process's mount
+namespace, with no error. Reading found no way to have a stranger's link followed. Both tests fail with the earlier program.

@@ -19,4 +19,6 @@ its own pages, but each guest would have one request at a time.
 **Cost.** Two more wake-ups for each read through FUSE. On a machine with four times as much to run as it has
 cores, 4 KiB reads at depth 32 fell from 31,000 a second to 14,000. Single reads and those of 1 MiB were within the noise.
 
-**Attacks.** None yet.
+**Attacks.** 128 honest users, with two reads a second each, kept all 1,024 threads, and every further user's read waited for as
+long as they went on. One stuck answer kept the old daemon's lock through a restart, and many behind it stopped another user's
+write. 279 restarts under checked reads showed nothing, and nor did the sanitizers.

@@ -17,4 +17,6 @@ stand still without the fix.
 **Cost.** What that entry measured: a first write takes about 1.1 ms in place of 0.7, and all data is copied. A quiet ring may
 share a worker with a busy one.
 
-**Attacks.** None yet.
+**Attacks.** The heartbeat can still be stopped: a QEMU that shared the file which it was punching kept the core in `mmap` for 72
+s. Stopping 64 idle rings took 94 ms in place of 6 on a busy machine, since each message fetched every ring from its worker. 279
+restarts under checked reads and writes, with no workers or three, and 174 of them under a sanitizer, showed nothing.

@@ -15,4 +15,5 @@ stranger listed as the guest without the fix.
 
 **Cost.** A QEMU whose connecting process has ended must reconnect after a restart.
 
-**Attacks.** None yet.
+**Attacks.** Two guests on sockets went on through 279 restarts. Reading found no order of connections in which the record names
+the wrong guest. Both cases of the test fail with the earlier program.

@@ -15,4 +15,5 @@ into such pages too. That is a known issue.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** By reading only: after a loss, the requests that are running may each touch a little more, and a new table unmaps
+that. The test fails with the earlier program.

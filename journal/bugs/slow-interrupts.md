@@ -14,4 +14,5 @@ still without the fix.
 
 **Cost.** One more system call for each interrupt.
 
-**Attacks.** None yet.
+**Attacks.** By reading, only a worker writes to an eventfd. A counter that is filled between the look and the write could still
+hold it briefly; that was not tried. The test's 255 rings take about 10 s to start on a busy machine.
