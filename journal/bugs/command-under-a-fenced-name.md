@@ -15,7 +15,8 @@ cannot work it out after a reboot, and a joiner's test of its commands' name sta
 
 **Test.** `test_a_command_under_a_fenced_hosts_name_lets_no_write_in` sees the writes land without the fix, and
 `test_commands_of_one_name_register_one_at_a_time` sees the second command run. `test_nor_does_it_after_a_reboot` failed until
-the following was added, which nobody has attacked yet. The bindings are kept under `/var/lib`, and synced before the session writes, so they outlast a reboot. That costs a sync of the local disk at each name's first login.
+the following was added. The bindings are kept under `/var/lib`, and synced before the session writes, so they outlast a reboot. That costs a sync of the local disk at each name's first login.
+An attack found that a local disk which has gone read-only then fails every restart, and so the guests, although `atsfs restart --check` passes. A full one did no harm.
 
 **Cost.** With `--initiator-name`: root; one more login at each join and command; commands wait for each other or read
 through the daemon; and where only `NAME` is admitted, commands that write are refused beside a daemon. The control

@@ -13,4 +13,4 @@ made that queue so long that its session came up just as the next reset came, ea
 
 **Cost.** See there.
 
-**Attacks.** None yet.
+**Attacks.** 400 seeds are green. It was not tried on real processes.

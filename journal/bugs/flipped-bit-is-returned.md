@@ -15,4 +15,5 @@ choice, as LIO does. The relay now flips once, since a session whose every answe
 **Cost.** Where the target allows digests, each write is copied, no read goes straight to its buffer, and both ends compute a checksum. Turn them off at the
 array to have the old speed.
 
-**Attacks.** None yet.
+**Attacks.** A relay flipped 422 bits, in headers and data and in both directions, under 21,000 checked requests with a worker: none failed or was wrong. A
+checked load passed on tgt under twelve mixes of digests and terms. LIO was not tried, and the cost was not measured.

@@ -21,4 +21,6 @@ login's time longer, 1 s at most.
 **Cost.** A login that the array forgets twice is tried again after 20 s, and then 60, not 5. A port that hung is used again up to 20 s later. With no verdict,
 a queue of 18 s after a power cut still costs about two resets and 46 s, in the simulation.
 
-**Attacks.** None yet.
+**Attacks.** Both first cases pass on real processes: writes are back within 20 s of the power cut, and 30 s of the port's death. But a way that swallows logins
+for 90 s now gets its host taken over, since the login of the 85th second is waited for until the 145th; before, the guest went on 2 s after the repair. And
+when a port that had swallowed logins was mended 10 s before the other died, all I/O stopped for 45 s, where it had not stopped at all.

@@ -12,4 +12,4 @@ Broken: storage.md's "One path must work at the start". Fixed. Found by the revi
 
 **Cost.** A mount that is refused on one path and unanswered on another fails some seconds later.
 
-**Attacks.** None yet.
+**Attacks.** The first case, a rejoin after an eviction, passes on real processes. Nothing else was tried.

@@ -12,4 +12,5 @@ Broken: P8. Fixed. Found by the review of c8361e0.
 
 **Cost.** Retries run on the core.
 
-**Attacks.** None yet.
+**Attacks.** With two optimised ports, neither BUSY nor ABORTED COMMAND on one delays the guest. If the good port is active but not optimised, the command
+never goes there, since rank comes first: the guest waits for as long as BUSY lasts, or gets EIO after 12 s, as before the fix.

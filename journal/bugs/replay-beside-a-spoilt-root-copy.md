@@ -14,4 +14,4 @@ that from a host which never released the file. A record of each release in the 
 
 **Cost.** A destroyed lease beside one destroyed root copy now waits for a repair.
 
-**Attacks.** None yet.
+**Attacks.** On real processes, an old copy beside a spoilt one, and beside a sound one, lost none of ten fsynced writes. Two old copies still lose all ten.

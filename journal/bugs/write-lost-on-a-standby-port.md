@@ -15,4 +15,5 @@ path had worked through the outage, and only a blamed path was preempted.
 
 **Cost.** With no verdict on draining, a shared reset.
 
-**Attacks.** None yet.
+**Attacks.** On real processes the guest goes on after a lost write, a lost heartbeat and a plain power cut, each with the roles swapped. The scenario is green
+in 200 seeds.
