@@ -53,7 +53,17 @@ include(cmake/targets.cmake)
 foreach(layer base device layout qualify claim cluster redo space lease map image locks names volume
               check machine restart guest fuse vhost export daemon cli)
   add_subdirectory(src/${layer})
+  get_directory_property(targets DIRECTORY src/${layer} BUILDSYSTEM_TARGETS)
+  list(FILTER targets EXCLUDE REGEX "_(test|fuzz|commit)$")
+  # Debian's hardening, for what ships. Sanitizers do not see into fortified calls.
+  if(NOT ATSFS_SANITIZE)
+    foreach(target ${targets})
+      target_compile_options(${target} PRIVATE -fstack-protector-strong -fstack-clash-protection
+                                               -D_FORTIFY_SOURCE=2)
+    endforeach()
+  endif()
 endforeach()
+target_link_options(atsfs PRIVATE LINKER:-z,relro,-z,now)
 add_subdirectory(san)
 add_subdirectory(tests)
 add_subdirectory(bench)

@@ -107,7 +107,7 @@ bool Descriptor::is_full() const {
 void clear_event(int descriptor) {
   uint64_t count;
   iovec into{&count, sizeof count};
-  preadv2(descriptor, &into, 1, -1, RWF_NOWAIT);
+  std::ignore = preadv2(descriptor, &into, 1, -1, RWF_NOWAIT);
 }
 
 Task<> wait_for_input(EventLoop& loop, int descriptor, Duration limit) {

@@ -5,6 +5,7 @@ test_guide.py installs it on Debian 13.
 
 import gzip
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -12,7 +13,7 @@ import pytest
 
 from debian_root import UNSHARE, make_root
 from mounted import run
-from processes import ROOT
+from processes import ROOT, program
 
 ENTER = """
 mount -t proc proc "$0/proc"; mount -t tmpfs tmpfs "$0/run"; mount --rbind /dev "$0/dev"
@@ -99,3 +100,10 @@ def test_the_package(clean_root, make_lab):
     check_fstab(clean_root, make_lab)
     check_unit(clean_root, make_lab)
     check_manuals_and_completion(clean_root)
+
+
+def test_the_program_is_hardened():
+    headers = run("readelf", "--wide", "--dynamic", "--program-headers", "--dyn-syms", program("atsfs")).stdout
+    for sign in ("BIND_NOW", "GNU_RELRO", " PIE", "__stack_chk_fail"):
+        assert sign in headers
+    assert re.search(r"__(?!stack)\w+_chk@", headers), "no call is fortified"
