@@ -13,4 +13,5 @@ A thread's own asynchronous append is still taken for it. The two requests are a
 
 **Cost.** A QEMU whose executable has another name, or that the daemon cannot see, may get `EINTR` after a peer has changed its image's size, which `aio=native` passes to the guest.
 
-**Attacks.** None yet.
+**Attacks.** None beyond a reading of the change, which found no way to the trust but QEMU's executable. Other hypervisors
+now meet `EINTR` as any program does.

@@ -12,4 +12,5 @@ Other hosts were kept from an image for a minute. **Fixed.** Found by the review
 
 **Cost.** A new command on the control socket.
 
-**Attacks.** None yet.
+**Attacks.** A name was cancelled after its target had died, and the guest was then migrated to another host, with locks and
+without. It wrote there. Mixed versions were not tried.

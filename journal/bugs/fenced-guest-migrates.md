@@ -28,4 +28,7 @@ lives on a host that has rejoined, or while that host has a stopped guest on a f
 is away, a restore from a file needs `atsfs handoff --forget-lost-guests`, and so does a migration with no locks of a disk
 that the guest has not written on its host. Such an open reads the slots, for up to 5 s.
 
-**Attacks.** None yet.
+**Attacks.** Twelve cases with QEMU: a kill, a fence or a stop, with the target started before or after the newer guest. Ten
+held; after a stop, a target that starts before anybody else holds the image let the stale guest in. So did a guest with no
+locks that had only read its disk. And a host that had crashed and come back was still listed at its later orderly stop,
+which failed a restore, a commit and a migration with no locks of guests that had left it.

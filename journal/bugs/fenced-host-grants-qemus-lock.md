@@ -15,4 +15,5 @@ failed migration, and after a failed unlock it would write without locking again
 
 **Cost.** A read, if the heartbeat is overdue.
 
-**Attacks.** None yet.
+**Attacks.** QEMU was fenced and resumed, and then migrated, with `-drive` and `-blockdev`. None aborted or lost its disk.
+Other programs' locks were not tried.

@@ -12,4 +12,5 @@ A domain that was shut off could not be moved. **Fixed.** Found by the review of
 
 **Cost.** If the first start after such a move reverts to a snapshot with memory, it is refused once.
 
-**Attacks.** None yet.
+**Attacks.** A live migration, a managed save and a start under libvirt still work. The deferred objection was only read, not
+attacked.

@@ -24,4 +24,5 @@ close, and the target write, just as in a migration whose switchover came after 
 
 **Cost.** 16 bytes in a lease, with the feature `stale_guests`. A saved token has one more field.
 
-**Attacks.** None yet.
+**Attacks.** A cancelled attempt, a second one with two restarts of either daemon, then a restart, a fence and a resume
+before the target's first write, and a further migration. In all eight cases the rightful guest kept its disk.

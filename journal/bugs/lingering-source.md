@@ -13,4 +13,5 @@ To let the first target in under the second name would also let in one whose mig
 
 **Cost.** Without locks, a failed migration's name must be cancelled before another host names itself.
 
-**Attacks.** None yet.
+**Attacks.** Chains of migrations with no locks, with a guest that wrote nothing on one host, still work. A source that
+lingers was tried only by the test.

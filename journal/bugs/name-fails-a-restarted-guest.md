@@ -12,4 +12,5 @@ A guest booted with a failing disk. **Fixed.** Found by the review of c8361e0.
 
 **Cost.** That write can take a minute.
 
-**Attacks.** None yet.
+**Attacks.** A linked clone was started on another host after its own had died, and migrated three times, with locks and
+without. It kept its disk. A death during the copying was tried only by the tests.

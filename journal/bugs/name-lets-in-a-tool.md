@@ -12,4 +12,5 @@ Lost data (P4). **Fixed.** Found by the review of c8361e0.
 
 **Cost.** No migration without locks for an emulator under another name, for a disk that `qemu-storage-daemon` serves, or where the daemon cannot see the target's process.
 
-**Attacks.** None yet.
+**Attacks.** Targets with `-drive` and `-blockdev` still use their names, also after a cancelled attempt and restarts. The
+test fails on the programs of 798fa8f. No other tool was tried.

@@ -12,4 +12,5 @@ A guest with no locks was migrated, and could not write. **Fixed.** Found by the
 
 **Cost.** A small file at each join, and a compare-and-write at such an open.
 
-**Attacks.** None yet.
+**Attacks.** The named host's daemon was restarted twice after its target had started, and once more after the switchover.
+The guest wrote, and migrated again.

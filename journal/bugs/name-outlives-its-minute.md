@@ -12,4 +12,4 @@ Third hosts got EBUSY long after the release (P4). **Fixed.** Found by the revie
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** None beyond a reading of the change. The test fails on the programs of 798fa8f, with 73 heartbeats.

@@ -12,4 +12,4 @@ A guest with no locks was migrated, and could not write. **Fixed.** Found by the
 
 **Cost.** A compare-and-write at such an unlock or close.
 
-**Attacks.** None yet.
+**Attacks.** None beyond a reading of the change. The test fails on the programs of 798fa8f.

@@ -21,4 +21,6 @@ of 798fa8f. `test_an_overlay_without_locks_does_not_start_on_a_running_guests_di
 **Cost.** Two compare-and-writes for each such open, also when QEMU only probes its own disk at its start. An ISO or a
 cloud-init image cannot be rewritten in place under a running guest, just as with locks.
 
-**Attacks.** None yet.
+**Attacks.** Linked clones with a shared ISO on three hosts outlasted a restart, a resume, a host's death, four migrations
+and a restore. But a target with `-drive` locked its own disk if a backup was reading it as it started, and its source's
+first write then failed. And another host can no longer delete or replace an ISO that such a guest has open.

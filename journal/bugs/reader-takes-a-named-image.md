@@ -18,4 +18,5 @@ Without the fix the reader gets its lock.
 
 **Cost.** A name that nobody cancels keeps those readers out for its minute, as it does writers.
 
-**Attacks.** None yet.
+**Attacks.** Guests that share a backing image and an ISO were migrated under names while others ran on both, with locks and
+without. None was kept out.

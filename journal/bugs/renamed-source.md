@@ -13,4 +13,4 @@ A child reads both, since a user can make that wait for ever. The open waits 5 s
 
 **Cost.** A thread and a child for a process's first open that can read, and for each of QEMU's: about half a millisecond. The saved state has a new version.
 
-**Attacks.** None yet.
+**Attacks.** None beyond a reading of the change. The test fails on the programs of 798fa8f.

@@ -23,4 +23,5 @@ Two ways round that were weighed.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Rightful restores still work after migrations and restarts, by QEMU and by libvirt, but for the case under [a
+refused guest's migration](fenced-guest-migrates.md). There is no fix to attack.

@@ -15,4 +15,5 @@ programs of 798fa8f.
 **Cost.** One more question to the daemon for each resume. A trial takes one lease, and gives it back. The guest waits while
 its other volume cannot rejoin.
 
-**Attacks.** None yet.
+**Attacks.** None beyond a reading of the change. Its tests fail on the programs of 798fa8f. A trial of a held export was not
+tried.

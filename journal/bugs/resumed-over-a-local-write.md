@@ -14,4 +14,5 @@ host's hold that it found then, which may be its source's.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Guests that had not written since they arrived, and linked clones whose backing image others had opened
+meanwhile, were still resumed. One whose disk a peer had written was refused.

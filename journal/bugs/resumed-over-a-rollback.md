@@ -19,4 +19,4 @@ history. If the event is gone, nothing can be shown, and no guest is resumed.
 **Cost.** 16 bytes in an event, with the feature `stale_guests`, and one read at a mount whose last slot has been reused. A
 slot keeps four events, so a guest that outlives four other mounts in its host's slot is refused, with no rollback.
 
-**Attacks.** None yet.
+**Attacks.** None beyond a reading of the change. Both cases of the test fail on the programs of 798fa8f.

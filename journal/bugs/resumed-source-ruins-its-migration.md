@@ -13,4 +13,5 @@ target failed.
 
 **Cost.** One write of an attribute at that hand-over.
 
-**Attacks.** None yet.
+**Attacks.** The source's daemon was restarted twice, with writes between, while its target waited. With locks and without,
+the target ran.

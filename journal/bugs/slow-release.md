@@ -12,4 +12,4 @@ A guest ran nowhere (P8). **Fixed.** Found by the review of c8361e0.
 
 **Cost.** The source's QEMU waits as long as its release does.
 
-**Attacks.** None yet.
+**Attacks.** None beyond a reading of the change. With its longer wait the test still fails on the programs of 798fa8f.

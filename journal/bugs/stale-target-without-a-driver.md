@@ -14,4 +14,5 @@ first was served, and the second refused.
 **Cost.** A guest that was reset or resumed during its migration, hands over, and has no rings at the switchover is refused,
 and must be booted.
 
-**Attacks.** None yet.
+**Attacks.** Rightful guests on sockets were still served after a pause and a resume during the copying, also from a host
+with the programs of 798fa8f, on an image with a low write count.

@@ -16,4 +16,4 @@ are.
 **Cost.** An empty file for each such guest. It is refused even if nobody has written. A process that is hidden from the
 daemon cannot be listed.
 
-**Attacks.** None yet.
+**Attacks.** A waiting target's export was forced off and made again before the switchover. That rightful guest was served.
