@@ -1,18 +1,19 @@
-# Pausing a guest on a socket fails its writes that wait for space
+# A pause or a migration failed the writes that waited for space
 
-Broken: that such writes wait for up to ten minutes. Open. Found by the tester of clients and connectors.
+Broken: on a socket they wait for ten minutes. Fixed. Found by a tester.
 
-**How it showed.** On a full volume, a pause or a migration gave a Linux guest EIO within seconds, in 3 runs of 3, and its
-page cache dropped the data. By reading, adding memory does the same.
+**How it showed.** On a full volume, QMP's `stop` gave the guest `EIO`.
 
-**Cause.** `Connection::stop` begins to drain. `wait_for_space` (src/vhost/block_device.cc) then gives up, and `execute`
-answers with an error.
+**Cause.** The reply to a stop says that every request that was taken has been answered, so those that waited were failed.
 
-**Fix.** None yet. Suggested: at a stop, leave such a request unanswered. For a pause it can stay in the table of requests
-in flight, and be repeated at the next start. A migration must wait for it, as with `--hold`, or be refused.
+**Fix.** Such a request is put back: its head goes into the slot of the available ring that was taken last, and the position moves
+back by one. The ring is then settled, so the guest can be migrated or saved, also while it is paused. To leave it in the inflight
+table would not do, since QEMU does not migrate that.
 
-**Test.** `test_a_write_that_waits_for_space_outlasts_a_pause_of_its_guest`, which is expected to fail.
+**Test.** `test_a_write_that_waits_for_space_outlasts_a_stop_of_its_guest` in `tests/guests/test_disk_features.py` gets an I/O
+error without the fix. `AStopPutsWritesThatWaitForSpaceBackIntoTheirRing` has answers out of order.
 
-**Cost.** None.
+**Cost.** The daemon writes to the available ring, which virtio leaves to the driver. A driver cannot reuse that slot before it
+has had one more answer. The ten minutes begin anew.
 
 **Attacks.** None yet.

@@ -1,18 +1,16 @@
-# A guest whose QEMU has reconnected is not told of a resize
+# A guest on a socket was never told of a resize
 
-Broken: that a socket's guest is told of a resize within a second. Open. Found by the tester of clients and connectors.
+Broken: a guest is told of a resize within a second. Fixed. Found by a tester.
 
-**How it showed.** After a stop and a start of the daemon, or a lost keeper, a Linux guest kept its old size for the rest
-of that QEMU's life.
+**How it showed.** After one resize during a pause, or once its QEMU had reconnected, the guest heard of no other.
 
-**Cause.** `Connection::announce_size` (src/vhost/connection.cc) needs `has_shown_size`, which only GET_CONFIG sets. A
-QEMU that reconnects sends none.
+**Cause.** A resize was announced once, and only to a QEMU that had asked for the size since. QEMU drops the message while its
+device is stopped, and does not ask when it reconnects.
 
-**Fix.** None yet. Suggested: keep the size that was shown in the export's record, or announce once on every connection of
-a returning guest.
+**Fix.** While a ring runs, it is announced twice a second until QEMU has asked for the present size.
 
-**Test.** `test_a_guest_is_told_of_a_resize_after_its_qemu_has_reconnected`, which is expected to fail.
+**Test.** The two `test_a_guest_is_told_of_a_resize` tests in `tests/guests/test_disk_features.py` time out without the fix.
 
-**Cost.** None.
+**Cost.** One needless announcement after each reconnection.
 
 **Attacks.** None yet.

@@ -11,7 +11,8 @@ namespace {
 constexpr size_t max_interrupted = 256;
 constexpr uint32_t any_thread = 0;
 constexpr uint64_t guests_sector_bytes = 512;
-constexpr Duration patience_with_a_root = 10s;
+constexpr Duration patience_with_a_root = 10s, patience_at_a_lock = 10s;
+constexpr int most_lowerings = 3;
 // The kernel cuts a write into pieces of so many pages, and a vector may use one byte of each.
 const uint64_t least_piece_bytes = max_request_bytes / getpagesize();
 
@@ -271,7 +272,8 @@ Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size)
   CO_ASSIGN(const bool is_trusted, co_await is_current(filesystem, opening));
   const uint64_t true_size = opening.handle->size();
   Node& node = filesystem.nodes.at(opening.node());
-  const bool may_be_the_kernels = size <= node.saved.most && size != true_size;
+  const bool may_be_the_kernels =
+      size <= std::max(node.saved.most, node.lowered_from) && size != true_size;
   const bool may_lag_there = may_undo_to_a_lagging_size(filesystem, opening, size);
   const bool is_doubted = !is_trusted || may_lag_there;
   if (is_doubted && may_be_the_kernels && !has_come_back(node, {size}, request.header.pid)) {
@@ -317,6 +319,24 @@ Task<Status> renew_unused_root(Request request) {
   if (node.is_current() && filesystem.files.openings_on(request.inode, request.file()).empty())
     filesystem.nodes.end_lag(request.inode);
   co_return ok();
+}
+
+Task<> lower_shrunk_node(Filesystem& filesystem, Opening& opening) {
+  const uint64_t id = opening.node();
+  const Node& node = filesystem.nodes.at(id);
+  const Instant deadline = filesystem.host.loop().now() + patience_at_a_lock;
+  for (int attempt = 0; attempt < most_lowerings && node.has_shrunk(); ++attempt) {
+    const uint64_t size = node.saved.size, lags_begun = node.lags_begun;
+    // This waits for every earlier notice, which may be of a greater size.
+    if (!co_await filesystem.size_refresher.raise(id, size)) co_return;
+    const Duration patience = deadline - filesystem.host.loop().now();
+    if (patience <= 0s) co_return;
+    const bool had_it = co_await filesystem.size_refresher.lower(id, size, patience);
+    // If the file has only grown since, the kernel has heard of nothing beyond its end.
+    const bool has_it = had_it && node.lags_begun == lags_begun && node.told <= node.saved.size &&
+                        opening.file.awaited_notices == 0;
+    if (has_it) filesystem.nodes.note_lowered(id);
+  }
 }
 
 Task<> renew_node(Request request, const Opening& opening, const Attributes& found) {

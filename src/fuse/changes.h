@@ -4,8 +4,9 @@
 // that was placed by the wrong size, and an ftruncate may be the kernel's own, back to that size.
 // At the true end both readings agree. Anywhere else we do not guess but ask again: we raise the
 // kernel's size and answer EINTR. An append then comes back at the true end, so whatever comes back
-// with the same offset and bytes was meant so. No size can be lowered, so after a shrink the answer
-// is EBUSY. A write below every size that the kernel may have is no append, and needs none of this.
+// with the same offset and bytes was meant so. No notice lowers a size, so after a shrink the
+// answer is EBUSY, until the next lock. A write below every size that the kernel may have is no
+// append, and needs none of this.
 //
 // No guest meets this: QEMU's whole sectors go as they are, unless they have O_APPEND. It repeats
 // its other writes, so those are asked for again even after a shrink. Its seek to the end makes the
@@ -47,6 +48,9 @@ Task<Status> truncate_as_told(Request request, Opening& opening, uint64_t size);
 // Before an open. No lookup can replace an export's root, but while nobody has it open no append
 // can be on its way, so it is as good as new once the kernel has the size.
 Task<Status> renew_unused_root(Request request);
+// Before a lock is granted, since its holder must be able to write. That holds no lock of the
+// kernel's, so an append may be on its way, and the node is only made like one that has grown.
+Task<> lower_shrunk_node(Filesystem& filesystem, Opening& opening);
 // Before the answer to lseek(SEEK_END), which holds the inode's lock. So does an append, from when
 // it is placed until it has been sent. So every later one is placed by the size that this gives.
 Task<> renew_node(Request request, const Opening& opening, const Attributes& found);

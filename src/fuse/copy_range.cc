@@ -29,15 +29,20 @@ Task<Result<uint64_t>> copy_step(Connection& connection, RangeCopy copy, uint64_
   if (!hole) co_return hole;
 
   if (*hole == copy.from_offset) {
+    // Another host may write between the two seeks, and append after the second.
+    const uint64_t size = copy.from.handle->size();
     Result<uint64_t> data = co_await copy.from.handle->seek_data(copy.from_offset);
-    if (failed_with(data, Code::no_more_data))
-      data = std::max(copy.from.handle->size(), copy.from_offset);
+    if (failed_with(data, Code::no_more_data)) data = std::min(size, copy.from.handle->size());
     if (!data) co_return data;
-    uint64_t length = std::min(*data - copy.from_offset, limit);
-    co_await connection.wait_for_cap(copy.to, 0);
-    if (length > 0)
+    if (*data > copy.from_offset) {
+      const uint64_t length = std::min(*data - copy.from_offset, limit);
+      co_await connection.wait_for_cap(copy.to, 0);
       CO_TRY(co_await copy.to.handle->zero(copy.to_offset, length, ZeroMode::punch, false));
-    co_return length;
+      co_return length;
+    }
+    // The hole has been filled, or cut off. To read a block is right whatever it is by then.
+    hole = std::min(round_up(copy.from_offset + 1, block_bytes), copy.from.handle->size());
+    if (*hole <= copy.from_offset) co_return 0;
   }
 
   uint64_t length = std::min({*hole - copy.from_offset, limit, bytes_per_step});

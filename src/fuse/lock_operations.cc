@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "fuse/changes.h"
 #include "fuse/request.h"
 #include "machine/process.h"
 
@@ -384,8 +385,10 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
   if (*answer == 0 && (!lock.is_qemus() || opening.access() != Access::none)) {
     co_await filesystem.size_refresher.refresh(opening.handle->id());
   }
-  if (*answer == 0 && !lock.is_qemus())
+  if (*answer == 0 && !lock.is_qemus()) {
+    co_await lower_shrunk_node(filesystem, opening);
     co_await opening.file.pages->drop(filesystem.notices, every_byte);
+  }
   co_return request.reply_errno(*answer);
 }
 

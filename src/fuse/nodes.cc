@@ -114,7 +114,15 @@ void Nodes::renew(uint64_t id, uint64_t size) {
   current_.emplace(node.saved.file, id);
   node.interrupted.clear();
   node.next_piece.reset();
+  node.lowered_from = 0;
   set_size(id, size);
+}
+
+void Nodes::note_lowered(uint64_t id) {
+  Node& node = nodes_.at(id);
+  node.lowered_from = std::max(node.lowered_from, node.saved.most);
+  node.saved.most = node.saved.size;
+  save(id);
 }
 
 void Nodes::begin_lag(Node& node) {

@@ -75,6 +75,7 @@ struct Node {
   std::optional<uint64_t> next_piece;          // where the write that was last refused would go on
   std::weak_ptr<std::filesystem::path> asker;  // of a child that makes the kernel ask for the size
   uint64_t lags_begun = 0;
+  uint64_t lowered_from = 0;  // an undoing to so much may have been on its way at a lowering
   std::shared_ptr<SizeBounds> bounds = std::make_shared<SizeBounds>();  // for the workers too
 
   bool is_current() const { return saved.is_current; }
@@ -111,6 +112,8 @@ class Nodes {
   // while such a write has yet to be judged.
   void renew(uint64_t id, uint64_t size);
 
+  // The kernel has no more than the true size. The node stays old.
+  void note_lowered(uint64_t id);
   // The kernel is sure to have the true size, and has sent all that it placed by a greater one.
   void end_lag(uint64_t id);
   // The kernel has at least `size`, and will take no answer that is older.

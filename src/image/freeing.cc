@@ -25,7 +25,7 @@ struct Turn {
   Task<Result<Tidied>> tidy(TidyTurn::Kind kind);
   Task<Status> free_batch(size_t limit, TidyTurn::Release release);
   Task<Result<RegionPointer>> borrow(Block block);
-  Task<Status> free_in_region(std::span<const Discarded> blocks);
+  Task<Status> free_in_region(std::span<const Discarded> blocks, std::shared_ptr<Pass> awaited);
   Task<Result<Tidied>> remove_orphan();
 };
 
@@ -57,18 +57,29 @@ Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
 }
 
 Task<Status> Turn::free_batch(size_t limit, TidyTurn::Release release) {
-  std::optional<Pass> awaited;
+  std::shared_ptr<Pass> awaited;
   if (release == TidyTurn::Release::waits) {
-    CO_ASSIGN(awaited, tidy_turn.step(release));
+    CO_ASSIGN(Pass pass, tidy_turn.step(release));
+    awaited = std::make_shared<Pass>(std::move(pass));
   }
+  const std::shared_ptr<Content> content = image.content();
+  Discards& discards = content->discards();
   std::vector<Discarded> blocks;
+  uint64_t published = 0;
   {
     CO_ASSIGN(Pass pass, tidy_turn.step());
-    CO_ASSIGN(blocks, co_await pass->discards().collect(job.cursor, limit));
+    CO_ASSIGN(blocks, co_await discards.collect(job.cursor, limit));
     if (blocks.empty()) co_return ok();
+    published = discards.last_discard();
     if (guard("discard_is_published_before_free")) CO_TRY(co_await pass->publish());
   }
-  CO_TRY(co_await tidy_turn.raise_reuse_count(release));
+  if (release == TidyTurn::Release::goes_first && tidy_turn.gives_way())
+    co_return fail(lease_is_changing());
+  // Each raise makes readers on other hosts start again.
+  if (!discards.are_collected_hidden()) {
+    CO_TRY(co_await tidy_turn.raise_reuse_count());
+    discards.note_hidden(published);
+  }
 
   std::ranges::sort(blocks, {}, &Discarded::block);
   const Geometry& geometry = image.context().geometry();
@@ -77,9 +88,11 @@ Task<Status> Turn::free_batch(size_t limit, TidyTurn::Release release) {
     auto end = std::find_if(first, blocks.end(), [&](const Discarded& other) {
       return geometry.region_of(other.block) != geometry.region_of(first->block);
     });
+    if (group.running() >= parallel_regions) awaited.reset();
     co_await group.wait_until_fewer_than(parallel_regions);
-    group.spawn(free_in_region({std::exchange(first, end), end}));
+    group.spawn(free_in_region({std::exchange(first, end), end}, awaited));
   }
+  awaited.reset();
   co_return co_await group.join();
 }
 
@@ -93,7 +106,8 @@ Task<Result<RegionPointer>> Turn::borrow(Block block) {
   co_return region;
 }
 
-Task<Status> Turn::free_in_region(std::span<const Discarded> blocks) {
+Task<Status> Turn::free_in_region(std::span<const Discarded> blocks,
+                                  std::shared_ptr<Pass> awaited) {
   ATSFS_ASSERT(!blocks.empty());
   CO_ASSIGN(RegionPointer region, co_await borrow(blocks[0].block));
   if (!region) co_return ok();
@@ -104,6 +118,7 @@ Task<Status> Turn::free_in_region(std::span<const Discarded> blocks) {
     status = co_await (*pass)->discards().free(discarded, *region);
     if (!status) break;
   }
+  awaited.reset();  // the array may take long to unmap them, and that needs no lease
   CO_TRY(co_await regions.give_back(std::move(region)));
   co_return status;
 }

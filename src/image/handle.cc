@@ -8,12 +8,13 @@
 namespace atsfs {
 namespace {
 
-constexpr int max_view_attempts = 64;
+constexpr int quick_view_attempts = 64;
+constexpr Duration pause_between_views = 10ms;
 // Long enough for a host to count its guests again, and to say so.
 constexpr Duration wait_for_a_guests_end = 5s, look_for_a_guests_end = 200ms;
 
 Error view_keeps_changing() {
-  return {Code::not_ready, "another host keeps changing this file; try again"};
+  return {Code::io, "another host keeps freeing this file's blocks; try again"};
 }
 
 Error suspended(const User& user) {
@@ -63,7 +64,13 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
       handle.token().is_open_for_writing && guard("writable_handle_does_not_lag");
   const Lag lag = is_current ? Lag::none : Lag::bounded;
   const User& user = handle.user();
-  for (int attempt = 0; attempt < max_view_attempts; ++attempt) {
+  const uint64_t earlier_tickets = image.views().last_ticket();
+  std::optional<Duration> deadline;
+  for (int attempt = 0; !deadline || !image.context().has_passed(*deadline); ++attempt) {
+    if (attempt >= quick_view_attempts) {
+      if (!deadline) deadline = image.context().deadline(session.patience());
+      CO_TRY(co_await session.sleep(pause_between_views));
+    }
     if (user.is_refused_reads()) co_return fail(disk_has_moved_on());
     if (auto pass = image.try_read()) {
       Result<uint64_t> result = co_await ask(**pass, true);
@@ -74,7 +81,11 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
     if (!view) continue;
     // A view's failure may also come of a map block that has been reused.
     Result<uint64_t> result = co_await ask(*view->content, false);
-    CO_ASSIGN(bool is_true, co_await image.views().is_still_true(*view));
+    // A guest must not read what a writer that it has not judged may have written.
+    const bool is_fresh = view->ticket > earlier_tickets && !user.reads_only_its_own();
+    const auto writers =
+        is_fresh ? Views::Writers::may_have_changed : Views::Writers::must_be_the_same;
+    CO_ASSIGN(bool is_true, co_await image.views().is_still_true(*view, writers));
     if (is_true && has_moved_on(handle, *view)) co_return fail(disk_has_moved_on());
     if (is_true) co_return result;
     if (buffer) buffer->drop();

@@ -31,11 +31,6 @@ Result<Pass> TidyTurn::step(Release release) {
   return std::move(*pass);
 }
 
-Task<Status> TidyTurn::raise_reuse_count(Release release) {
-  if (release == Release::goes_first && gives_way()) co_return fail(lease_is_changing());
-  co_return co_await lease_holder_.raise_reuse_count(tenure_);
-}
-
 Task<Status> TidyTurn::renew() {
   CO_TRY(co_await lease_holder_.renew(tenure_));
   tenure_ = lease_holder_.content()->tenure();

@@ -9,7 +9,7 @@ namespace atsfs {
 class TidyTurn {
  public:
   enum class Kind { shared_with_users, background, orphan };
-  // `waits`: the tidier holds a Pass that counts as a change, until its batch is done.
+  // `waits`: the tidier holds a Pass that counts as a change, until its first frees are made.
   enum class Release { goes_first, waits };
 
   explicit TidyTurn(Image& image)
@@ -20,14 +20,13 @@ class TidyTurn {
   Task<Status> end() { return lease_holder_.end_tidying(); }
 
   Result<Pass> step(Release release = Release::goes_first);
-  Task<Status> raise_reuse_count(Release release);
+  bool gives_way() const;
+  Task<Status> raise_reuse_count() { return lease_holder_.raise_reuse_count(tenure_); }
   // For an orphan: goes on in a new tenure, and gives its index back.
   Task<Status> renew();
   Task<Status> destroy() { return lease_holder_.destroy(tenure_); }
 
  private:
-  bool gives_way() const;
-
   ImageContext& context_;
   LeaseHolder& lease_holder_;
   Tenure tenure_;

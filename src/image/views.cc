@@ -8,12 +8,10 @@ namespace {
 // A view has everything that was acknowledged before its loading began. The promise is 2 s.
 constexpr Duration view_life = 1500ms;
 
-bool is_same_basis(const LeaseRecord& then, const LeaseRecord& now) {
-  if (!guard("reader_checks_reuse_count")) return true;
+bool has_same_writer(const LeaseRecord& then, const LeaseRecord& now) {
   const bool has_come_forward =
       then.background != now.background && guard("reader_sees_a_tidier_become_a_writer");
-  return then.reuse_count == now.reuse_count && then.tenure == now.tenure &&
-         then.writer == now.writer && !has_come_forward;
+  return then.tenure == now.tenure && then.writer == now.writer && !has_come_forward;
 }
 
 // The root shows records that the journal lacked. One of them could be the discard of a block that
@@ -59,7 +57,7 @@ Task<Result<std::optional<View>>> Views::get(Lag lag) {
     }
   }
   if (!lease_holder_.is_viewed() || !is_of_this_state()) co_return std::nullopt;
-  co_return View{lease_holder_.content(), lease_holder_.basis()};
+  co_return View{lease_holder_.content(), lease_holder_.basis(), shown_};
 }
 
 Task<Result<bool>> Views::load() {
@@ -115,21 +113,29 @@ Task<Result<bool>> Views::catch_up() {
   co_return true;
 }
 
-Task<Result<bool>> Views::is_still_true(const View& view) {
+Task<Result<bool>> Views::is_still_true(const View& view, Writers writers) {
   ATSFS_ASSERT(view.content->tenure() == Tenure{});
   CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
+  const bool has_journals_blocks = view.content->map()->unpublished().has_mapped();
+  const bool is_behind = !has_same_writer(view.basis, now.lease);
+  // A later tenure's root cannot show whether that journal ended too soon.
+  const bool may_be_behind =
+      writers == Writers::may_have_changed &&
+      !(has_journals_blocks && view.content->root().applied_tenure > view.basis.tenure);
+  const bool holds =
+      view.basis.reuse_count == now.lease.reuse_count && (!is_behind || may_be_behind);
   // The next attempt finds out whether it is gone, or has become this host's orphan.
-  bool is_true = now.is_linked() && is_same_basis(view.basis, now.lease);
-  const bool depends_on_the_writer = view.content->map()->unpublished().has_mapped() &&
-                                     guard("journals_blocks_end_with_the_writer");
+  bool is_true = now.is_linked() && (holds || !guard("reader_checks_reuse_count"));
+  const bool depends_on_the_writer =
+      has_journals_blocks && guard("journals_blocks_end_with_the_writer");
   if (is_true && depends_on_the_writer) {
     CO_ASSIGN(const Peer slot, co_await glance_at(session_, context_.registry, view.basis.writer));
     is_true = !slot.shows_ended(view.basis.writer);
   }
-  if (is_true) co_return true;
+  if (is_true && !is_behind) co_return true;
   reached("reader_view_outdated");
   if (view.content == lease_holder_.content()) expires_ = {};
-  co_return false;
+  co_return is_true;
 }
 
 }  // namespace atsfs

@@ -15,6 +15,7 @@ namespace atsfs {
 struct View {
   std::shared_ptr<Content> content;
   LeaseRecord basis;
+  uint64_t ticket = 0;  // of its load
 };
 
 // How far a read may be behind what another host has acknowledged.
@@ -26,7 +27,12 @@ class Views {
 
   // Nothing if this host has had a lease meanwhile.
   Task<Result<std::optional<View>>> get(Lag lag);
-  Task<Result<bool>> is_still_true(const View& view);
+  // A view with a higher ticket has all that was acknowledged before this call.
+  uint64_t last_ticket() const { return tickets_; }
+  // If a writer has come or gone, the view may be behind. That is no matter to a read that began
+  // before it was loaded.
+  enum class Writers { must_be_the_same, may_have_changed };
+  Task<Result<bool>> is_still_true(const View& view, Writers writers);
   // Loads a view that has every close on another host (P10). False if a lease came between.
   Task<Result<bool>> refresh() { return load(); }
   // Reads from now on need a view that was loaded from now on.

@@ -21,7 +21,7 @@ Discards::Discards(ImageContext& context, JournalledMap& map, BlockIo& io)
     : context_(context), map_(map), io_(io), revived_(context.session.runtime()) {
   if (map.root().discarded_blocks == 0 || map.tenure() == Tenure{}) return;
   for (LogicalBlock page; page < logical_end; page = map.skip_absent_pages(page_end(page))) {
-    pages_.insert(page);
+    pages_[page] = last_discard_;
   }
 }
 
@@ -31,7 +31,7 @@ Task<Result<bool>> Discards::discard(LogicalBlock first, uint32_t count) {
   const uint64_t live = std::ranges::count_if(map_.entries(first).first(count), &MapEntry::is_live);
   if (live == 0) co_return false;
   map_.commit({.change = Change::discard, .logical = first, .count = count, .value = live});
-  pages_.insert(page_start(first));
+  pages_[page_start(first)] = ++last_discard_;
   co_return true;
 }
 
@@ -51,6 +51,7 @@ Task<Status> Discards::revive(Discarded discarded) {
 
 Task<Result<std::vector<Discarded>>> Discards::collect(LogicalBlock& cursor, size_t limit) {
   freeable_.clear();
+  last_collected_ = 0;
   std::vector<Discarded> found;
   while (found.size() < limit) {
     auto next = pages_.lower_bound(cursor);
@@ -58,7 +59,7 @@ Task<Result<std::vector<Discarded>>> Discards::collect(LogicalBlock& cursor, siz
       cursor = logical_end;
       break;
     }
-    const LogicalBlock page = *next;
+    const LogicalBlock page = next->first;
     CO_TRY(co_await map_.load(page));
     bool any = false;
     for (LogicalBlock logical = page; MapEntry entry : map_.entries(page)) {
@@ -69,6 +70,7 @@ Task<Result<std::vector<Discarded>>> Discards::collect(LogicalBlock& cursor, siz
       }
       ++logical;
     }
+    if (any) last_collected_ = std::max(last_collected_, pages_.at(page));
     if (!any) pages_.erase(page);
     cursor = std::min(page_end(page), logical_end);
     co_await context_.session.runtime().yield();  // guests share this thread

@@ -28,7 +28,12 @@ class Discards {
 
   // Up to `limit` blocks from `cursor` on, which it advances. Only these are freeable afterwards.
   Task<Result<std::vector<Discarded>>> collect(LogicalBlock& cursor, size_t limit);
-  // The map must have been checkpointed since it was collected, and reuse_count raised after that.
+  // A block is hidden once a checkpoint has had its discard, and reuse_count has risen after that.
+  // One raise hides all that was discarded before its checkpoint, so most batches need none.
+  uint64_t last_discard() const { return last_discard_; }
+  void note_hidden(uint64_t through) { hidden_through_ = through; }
+  bool are_collected_hidden() const { return last_collected_ <= hidden_through_; }
+  // It must be hidden.
   Task<Status> free(Discarded discarded, HeldRegion& region);
   // Once the file has no other blocks.
   Task<Status> free_map_block(uint32_t index, HeldRegion& region);
@@ -38,7 +43,10 @@ class Discards {
   JournalledMap& map_;
   BlockIo& io_;
   std::set<LogicalBlock> reviving_, freeable_;
-  std::set<LogicalBlock> pages_;  // that may have discarded blocks, by their first entry
+  // Discards are numbered, and those of earlier tenures count as the first.
+  uint64_t last_discard_ = 1, last_collected_ = 0, hidden_through_ = 0;
+  // Those that may have discarded blocks, by their first entry, each with its last discard.
+  std::map<LogicalBlock, uint64_t> pages_;
   Signal revived_;
 };
 

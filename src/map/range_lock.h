@@ -1,12 +1,16 @@
 // Orders the requests to one image. Most share; a discard or a read-modify-write excludes whatever
 // overlaps it. Overlapping requests that conflict go in order of arrival.
 //
+// A request waits behind the latest that is in its way, and then looks on from there. So it passes
+// each earlier one once, and is woken once, however many thousands are queued.
+//
 //   auto ticket = co_await lock.exclusive(begin, end);
 #pragma once
 
 #include <algorithm>
 #include <functional>
 #include <list>
+#include <vector>
 
 #include "base/signal.h"
 #include "base/task.h"
@@ -17,6 +21,8 @@ class RangeLock {
   struct Range {
     uint64_t begin, end;
     bool exclusive;
+    std::vector<Range*> behind{};
+    Signal* granted = nullptr;  // while it waits
   };
   using Position = std::list<Range>::iterator;
 
@@ -37,7 +43,7 @@ class RangeLock {
 
   // `on_exclusive` is called as each exclusive request arrives.
   RangeLock(Runtime& runtime, std::function<void()> on_exclusive)
-      : on_exclusive_(std::move(on_exclusive)), released_(runtime) {}
+      : runtime_(runtime), on_exclusive_(std::move(on_exclusive)) {}
 
   std::optional<Ticket> try_share_everything() {
     if (exclusive_count_ > 0) return std::nullopt;
@@ -52,29 +58,40 @@ class RangeLock {
     const Position position = ranges_.insert(ranges_.end(), range);
     exclusive_count_ += range.exclusive;
     if (range.exclusive) on_exclusive_();
-    while (must_wait(position)) co_await released_.wait();
+    if (queue_before(position, *position)) {
+      Signal granted(runtime_);
+      position->granted = &granted;
+      co_await granted.wait();
+    }
     co_return Ticket(*this, position);
   }
 
-  bool must_wait(Position range) {
+  // False if none of those before `end` is in its way.
+  bool queue_before(Position end, Range& range) {
     if (exclusive_count_ == 0) return false;
-    return std::any_of(ranges_.begin(), range, [&](const Range& earlier) {
-      const bool overlaps = earlier.begin < range->end && range->begin < earlier.end;
-      return overlaps && (earlier.exclusive || range->exclusive);
-    });
+    const auto obstacle =
+        std::find_if(std::make_reverse_iterator(end), ranges_.rend(), [&](const Range& earlier) {
+          const bool overlaps = earlier.begin < range.end && range.begin < earlier.end;
+          return overlaps && (earlier.exclusive || range.exclusive);
+        });
+    if (obstacle != ranges_.rend()) obstacle->behind.push_back(&range);
+    return obstacle != ranges_.rend();
   }
 
   void release(Position range) {
     ATSFS_ASSERT(exclusive_count_ >= range->exclusive);
     exclusive_count_ -= range->exclusive;
-    ranges_.erase(range);
-    released_.notify_all();
+    const std::vector<Range*> waiters = std::move(range->behind);
+    const Position next = ranges_.erase(range);
+    for (Range* waiter : waiters) {
+      if (!queue_before(next, *waiter)) waiter->granted->notify_one();
+    }
   }
 
+  Runtime& runtime_;
   const std::function<void()> on_exclusive_;
   std::list<Range> ranges_;  // granted and waiting, oldest first
   size_t exclusive_count_ = 0;
-  Signal released_;
 };
 
 }  // namespace atsfs

@@ -65,8 +65,10 @@ Task<BlockDevice::Answer> BlockDevice::execute(const BlockRequest& request, Thre
                              .data = request.data,
                              .zero_mode = request.zero_mode,
                              .origin = here};
-  if (co_await guest_disk_.submit(here, guest_request, *this)) co_return VIRTIO_BLK_S_OK;
-  co_return phase_ == Phase::leaving ? Answer() : VIRTIO_BLK_S_IOERR;
+  const Status status = co_await guest_disk_.submit(here, guest_request, *this);
+  if (status) co_return VIRTIO_BLK_S_OK;
+  const bool is_put_off = phase_ == Phase::leaving || failed_with(status, Code::interrupted);
+  co_return is_put_off ? Answer() : VIRTIO_BLK_S_IOERR;
 }
 
 Task<BlockDevice::Answer> BlockDevice::answer_without_io(const BlockRequest& request) {
@@ -94,13 +96,15 @@ Task<Status> BlockDevice::serve(GuestRequest& request) {
     GuestRequest sync{.operation = Operation::sync};
     status = co_await disk.serve(sync);
   }
-  if (!status && phase_ != Phase::leaving) complain("a request failed", status.error());
+  if (!status && !failed_with(status, Code::interrupted) && phase_ != Phase::leaving)
+    complain("a request failed", status.error());
   co_return status;
 }
 
 Task<Status> BlockDevice::wait_for_space(GuestRequest& request, Status status) {
   Instant deadline = loop.now() + patience_for_space;
-  while (lacks_space(status) && phase_ == Phase::running && loop.now() < deadline) {
+  while (lacks_space(status) && loop.now() < deadline) {
+    if (phase_ != Phase::running) co_return fail(Code::interrupted, "its rings are stopping");
     complain("the guest is waiting", status.error());
     co_await phase_changed_.wait_for(space_retry_interval);
     status = co_await disk.serve(request);

@@ -15,7 +15,7 @@ class BlockDevice final : private FrontEnd {
  public:
   enum class Phase {
     running,
-    draining,  // QEMU is waiting for every answer, so a request no longer waits for space
+    draining,  // QEMU waits for a stop, so a request that lacks space goes back into its ring
     leaving,   // the daemon is stopping: a request that fails is left for the next daemon
   };
 
@@ -29,7 +29,7 @@ class BlockDevice final : private FrontEnd {
   void learn_size() { size_ = disk.size(); }
 
   // For any thread.
-  // The status for the guest, or none if the request must stay in flight.
+  // The status for the guest, or none if the request must be made again.
   using Answer = std::optional<uint8_t>;
   Task<Answer> execute(const BlockRequest& request, ThreadId here);
   // A worker's may be old.

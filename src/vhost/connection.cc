@@ -14,6 +14,7 @@ constexpr Duration claim_retry_interval = 20ms;
 constexpr Duration closer_interval = 5ms;
 constexpr Duration fragment_interval = 20ms, repeats_interval = 1ms;
 constexpr Duration penalty_for_jamming = 2s;
+constexpr Duration announcement_interval = 500ms;
 
 Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_kind)() const) {
   if (message.descriptors.size() != 1 || !(message.descriptors[0].*is_of_kind)()) {
@@ -77,11 +78,14 @@ void Connection::leave() {
 }
 
 void Connection::announce_size() {
-  ConnectionState& state = kept_->state;
-  if (!back_channel_ || !state.has_shown_size || state.shown_size == device_.disk.size()) return;
-  if (send_message(back_channel_.number(), {{.verb = config_changed}})) {
-    state.has_shown_size = false;
-  }
+  const ConnectionState& state = kept_->state;
+  if (state.has_shown_size && state.shown_size == device_.disk.size()) return;
+  // QEMU drops the message while its device is stopped, so only its asking shows that it has heard.
+  const Instant now = device_.loop.now();
+  const bool may_hear = !started_queues().empty() && device_.phase() == BlockDevice::Phase::running;
+  if (!back_channel_ || !may_hear || now < next_announcement_) return;
+  next_announcement_ = now + announcement_interval;
+  (void)send_message(back_channel_.number(), {{.verb = config_changed}});
 }
 
 // From where the last daemon was, if there was one.
@@ -292,6 +296,8 @@ Task<Status> Connection::start(Queue& ring) {
   if (device_.phase() == BlockDevice::Phase::leaving) co_return ok();
   CO_TRY(co_await ring.start());
   unsettled_.insert(&ring);
+  // A QEMU that has reconnected is left to start all its rings first.
+  if (!kept_->state.has_shown_size) next_announcement_ = device_.loop.now() + announcement_interval;
   if (!device_.claimed && claiming_.running() == 0) claiming_.spawn(claim_disk());
   co_return ok();
 }
@@ -374,6 +380,7 @@ Result<Connection::Reply> Connection::get_config(ConfigWindow window) {
   std::copy_n(whole.begin() + window.offset, window.bytes, window.content.begin());
   kept_->state.has_shown_size = true;
   kept_->state.shown_size = device_.disk.size();
+  next_announcement_ = {};
   return Message::of(Verb::get_config, window, window.payload_bytes());
 }
 

@@ -22,7 +22,7 @@ class Connection {
   bool is_connected();
   // Ends the connection in such a way that the guest can go on with the next daemon.
   void leave();
-  // Tells the guest if the disk is no longer of the size that it was shown.
+  // Tells the guest unless it has been shown the present size on this connection. Call it often.
   void announce_size();
 
  private:
@@ -60,6 +60,7 @@ class Connection {
   asio::posix::stream_descriptor socket_{device_.loop.context()};
   std::unique_ptr<KeptConnection> kept_;
   Descriptor back_channel_;
+  Instant next_announcement_;
   std::map<uint32_t, Queue> queues_;
   std::set<Queue*> unsettled_;  // started since the guest last stopped
   std::unique_ptr<Mapping> inflight_area_;

@@ -301,20 +301,34 @@ TEST(InflightTable, ADeathAroundAnAnswerRepeatsTheRequestOnlyIfTheGuestSawNone) 
   }
 }
 
-TEST_F(SessionTest, WriteWaitsForSpaceUntilQemuNeedsAnAnswer) {
+TEST_F(SessionTest, WriteWaitsForSpace) {
   on_server([&] { disk_.failure = Code::no_space; });
   VhostClient& client = connect();
   EXPECT_EQ(client.perform(write_of(0), 50ms), std::nullopt);
   on_server([&] { disk_.failure.reset(); });
   EXPECT_THAT(wait_for_successes(1), testing::ElementsAre(0));
+}
 
-  on_server([&] { disk_.failure = Code::no_space, disk_.hold_from(0); });
-  client.submit(write_of(0));
-  client.kick();
-  wait_until([&] { return disk_.running == 1; });
-  on_server([&] { disk_.release(); });
-  ASSERT_TRUE(client.stop());
-  EXPECT_EQ(client.collect().at(0).status, failed);
+TEST_F(SessionTest, AStopPutsWritesThatWaitForSpaceBackIntoTheirRing) {
+  for (bool migrates : {false, true}) {
+    on_server([&] { disk_.writes = 0, disk_.hold_from(MiB); });
+    VhostClient& client = connect();
+    for (uint32_t slot : {3, 0, 2, 1}) client.submit(write_of(slot, slot >= 2 ? MiB : 0));
+    client.kick();
+    ASSERT_THAT(wait_for_successes(2), testing::ElementsAre(0, 1));
+    if (migrates) ASSERT_TRUE(client.start_logging());
+    on_server([&] { disk_.failure = Code::no_space, disk_.release(); });
+    ASSERT_TRUE(client.stop());
+    ASSERT_THAT(client.collect(), testing::IsEmpty());
+    if (migrates) EXPECT_TRUE(client.is_logged(client.ring(0).available));
+
+    on_server([&] { disk_.failure.reset(); });
+    ASSERT_TRUE(client.start());
+    EXPECT_THAT(wait_for_successes(2), testing::UnorderedElementsAre(2, 3));
+    ASSERT_TRUE(client.stop());
+    EXPECT_EQ(on_server([&] { return disk_.writes; }), 4);
+    EXPECT_EQ(on_server([&] { return disk_.rings_at_claim; }), RingState::settled);
+  }
 }
 
 TEST_F(SessionTest, AnnouncesANewSize) {

@@ -87,6 +87,15 @@ Status GuestMemory::set_log(const Descriptor& file, FileWindow window) {
   return ok();
 }
 
+void GuestMemory::log_write_at(const void* place, uint64_t bytes) const {
+  for (const Region& region : regions_) {
+    const uint64_t start = region.description.guest_address;
+    const std::span whole = rest_of_region(&RegionDescription::guest_address, start);
+    const uint64_t offset = uintptr_t(place) - uintptr_t(whole.data());
+    if (offset < whole.size()) log_write({start + offset, bytes});
+  }
+}
+
 void GuestMemory::mark(GuestRange range) const {
   const bool must_be_logged = range.bytes > 0 && guard("guest_writes_are_logged");
   if (!must_be_logged) return;

@@ -34,6 +34,7 @@ class GuestMemory {
   void log_write(GuestRange range) const {
     if (logging_ && log_) mark(range);
   }
+  void log_write_at(const void* place, uint64_t bytes) const;
 
  private:
   struct Region {

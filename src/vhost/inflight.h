@@ -21,6 +21,7 @@ class InflightTable {
   Result<std::vector<uint16_t>> recover(uint16_t used_index, uint16_t ring_size);
 
   void taken(uint16_t head) { store(order_[head], ++last_order_); }
+  void put_back(uint16_t head) { store(order_[head], uint64_t(0)); }
   // Around the store that shows the guest its answer.
   void answering(uint16_t head) { store(answering_, head); }
   void answered(uint16_t head, uint16_t used_index) {

@@ -272,6 +272,9 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request,
     if (request.status) *request.status = *status;
     uint64_t data_bytes = request.fills_data() ? request.bytes : 0;
     ring_->answer(*chain, data_bytes + (request.status ? 1 : 0));
+  } else if (device_.phase() != BlockDevice::Phase::leaving) {
+    ring_->put_back(*chain);
+    wake();  // it may be another ring that is stopping
   }
   give_back(std::move(chain));
 

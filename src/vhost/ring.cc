@@ -148,6 +148,15 @@ void Ring::answer(const Chain& chain, uint32_t written_bytes) {
   if (inflight_) inflight_->answered(chain.head, next_used_);
 }
 
+// The next daemon finds it in the table or in the ring, wherever this one dies.
+void Ring::put_back(const Chain& chain) {
+  ATSFS_ASSERT(chain.head < size_);
+  uint16_t& slot = available_->ring[--next_available_ & (size_ - 1)];
+  std::atomic_ref(slot).store(chain.head, std::memory_order_release);
+  memory_->log_write_at(&slot, sizeof slot);
+  if (inflight_) inflight_->put_back(chain.head);
+}
+
 bool Ring::arm() {
   if (event_index_) write_used(*reinterpret_cast<uint16_t*>(&used_->ring[size_]), next_available_);
   std::atomic_thread_fence(std::memory_order_seq_cst);

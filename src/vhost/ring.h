@@ -38,6 +38,10 @@ class Ring {
   // False if the ring is empty. After an error, the guest has broken the ring.
   Result<bool> take(Chain& chain);
   void answer(const Chain& chain, uint32_t written_bytes);
+  // Makes it the next to be taken, here or wherever the guest runs next. QEMU migrates only a
+  // position, so its head goes into the slot that was taken last, which no driver reuses or reads
+  // while a request is unanswered.
+  void put_back(const Chain& chain);
 
   // Asks for a kick at the next request. False if one has come meanwhile.
   bool arm();

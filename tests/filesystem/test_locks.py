@@ -459,6 +459,37 @@ def test_sqlite_loses_no_commit(make_lab, journal):
     lab.check()
 
 
+@pytest.mark.parametrize("journal", ["DELETE", "MEMORY"])
+def test_sqlite_commits_after_a_peers_vacuum(here, there, journal):
+    def connect(directory):
+        return contextlib.closing(sqlite3.connect(directory / "db", isolation_level=None))
+
+    def add(rows):
+        first.executemany("INSERT INTO t VALUES (0, randomblob(1000))", [()] * rows)
+
+    with connect(here) as first, connect(there) as second:
+        first.execute("CREATE TABLE t (balance, filling)")
+        add(100)
+        second.execute(f"PRAGMA journal_mode = {journal}")
+        assert second.execute("SELECT count(*) FROM t").fetchall() == [(100,)]
+        first.executescript("DELETE FROM t WHERE rowid > 20; VACUUM")
+        assert second.execute("SELECT count(*) FROM t").fetchall() == [(20,)]
+        add(40)
+        second.executescript("BEGIN; UPDATE t SET balance = -5 WHERE rowid = 50;"
+                             "UPDATE t SET balance = 5 WHERE rowid = 1; COMMIT")
+        assert first.execute("SELECT sum(balance), max(balance) FROM t").fetchall() == [(0, 5)]
+
+
+@pytest.mark.parametrize("left", [b"", b"short"])
+def test_a_holder_appends_at_the_end_that_the_last_one_cut_back(here, there, left):
+    (here / "log").write_bytes(b"a long first line")
+    with opened(there / "log", os.O_WRONLY | os.O_APPEND) as log:
+        (here / "log").write_bytes(left)
+        fcntl.flock(log, fcntl.LOCK_EX)
+        os.write(log, b"!")
+    assert (here / "log").read_bytes() == left + b"!"
+
+
 def test_sqlite_outlives_a_host_that_dies_in_a_transaction(make_lab):
     """With a cache of one page, the transaction has reached the database and must be undone."""
     begin = """if True:

@@ -1,12 +1,15 @@
 """What guests and their operators do to a disk, besides moving it."""
 
+import errno
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from history.clients import relay
 from machines import BOTH_PATHS, FILE, VHOST, Disk
+from mounted import succeeds
 from processes import wait_until
 
 MIB = 2**20
@@ -136,6 +139,33 @@ def test_guest_waits_on_a_full_volume_and_goes_on_when_there_is_room(make_fleet,
     fleet.lab.check()
 
 
+@pytest.mark.parametrize("stop", ["pause", "migration", "paused migration"])
+def test_a_write_that_waits_for_space_outlasts_a_stop_of_its_guest(make_fleet, stop):
+    fleet = make_fleet(size="4G")
+    host, peer = fleet.lab.hosts
+    image = fleet.create_image(VHOST)
+    machine = fleet.wake(host, VHOST)
+    with open(host.mount / "ballast", "wb") as ballast:
+        size = 0
+        for step in 1024 * MIB, 64 * MIB, 8 * MIB, MIB:
+            while succeeds(lambda: os.posix_fallocate(ballast.fileno(), size, step), [errno.ENOSPC]):
+                size += step
+    machine.send("yes A | dd of=/dev/vda bs=4096 count=1 seek=5000 iflag=fullblock conv=fsync &")
+    wait_until(lambda: "the guest is waiting" in host.log_text(), "the write to wait")
+    if "pause" in stop:
+        machine.qmp("stop")
+    if "migration" in stop:
+        source, machine = machine, fleet.target(peer, VHOST)
+        source.migrate_to(machine)
+        if "pause" in stop:
+            source.process.kill()
+    (host.mount / "ballast").unlink()
+    machine.qmp("cont")
+    machine.run("wait $!")
+    with open(machine.host.mount / image.name, "rb") as file:
+        assert os.pread(file.fileno(), 4, 5000 * 4096) == b"A\nA\n"
+
+
 @pytest.mark.parametrize("fault", ["no-space", "medium-error"])
 def test_an_export_outlasts_an_array_that_refuses_its_claim_for_a_moment(make_fleet, fault):
     fleet = make_fleet(hosts=1)
@@ -185,6 +215,34 @@ def test_resize_reaches_the_running_guest(make_fleet, disk):
     machine.run("echo far | dd of=/dev/vda bs=1M seek=2047 conv=fsync")
     with open(image, "rb") as file:
         assert os.pread(file.fileno(), 3, 2047 * MIB) == b"far"
+
+
+def wait_for_size(machine, size):
+    wait_until(lambda: machine.run("cat /sys/block/vda/size") == str(size // 512), "the size", 30)
+
+
+def test_a_guest_is_told_of_a_resize_that_came_while_it_was_paused(make_fleet):
+    fleet = make_fleet(hosts=1)
+    image = fleet.create_image(VHOST)
+    machine = fleet.wake(fleet.lab.hosts[0], VHOST)
+    machine.qmp("stop")
+    os.truncate(image, 1024 * MIB)
+    time.sleep(1)  # for the export to notice
+    machine.qmp("cont")
+    wait_for_size(machine, 1024 * MIB)
+    os.truncate(image, 2048 * MIB)
+    wait_for_size(machine, 2048 * MIB)
+
+
+def test_a_guest_is_told_of_a_resize_after_its_qemu_has_reconnected(make_fleet):
+    fleet = make_fleet(hosts=1)
+    image = fleet.create_image(VHOST)
+    machine = fleet.wake(fleet.lab.hosts[0], VHOST)
+    machine.host.stop()
+    machine.host.start()
+    machine.run("echo A | dd of=/dev/vda conv=fsync")
+    os.truncate(image, 1024 * MIB)
+    wait_for_size(machine, 1024 * MIB)
 
 
 def test_export_uses_a_queue_for_each_processor(make_fleet):
