@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/hooks.h"
+#include "device/scsi/codes.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
@@ -202,6 +203,12 @@ void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
     spdlog::warn("the array's thin pool is running low; add space");
   if (scsi::is_unit_attention(reply)) link.traffic.noticed_at_tick = tick_;
   if (scsi::is_reset_notice(reply)) note_reset(link, session);
+  // This may overtake the notice of a reset, and in any case sends every host to the queue of
+  // logins.
+  if (scsi::is_unit_attention(reply) && reply.sense.code == scsi::commands_cleared &&
+      guard("cleared_commands_count_as_a_reset")) {
+    link.note_reset_in(session);
+  }
   if (scsi::is_port_notice(reply)) note_news_of_ports();
   if (const auto state = scsi::refusing_state(reply); state && session == link.session()) {
     set_port_state(link, *state);

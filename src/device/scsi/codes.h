@@ -46,6 +46,7 @@ enum SenseCode : uint16_t {
   access_state_changed = 0x2A06,
   access_state_change_failed = 0x2A07,
   capacity_changed = 0x2A09,
+  commands_cleared = 0x2F00,  // by another initiator
   space_running_low = 0x3807,
   list_of_units_changed = 0x3F0E,
   internal_failure = 0x4400,

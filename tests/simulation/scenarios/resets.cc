@@ -102,6 +102,13 @@ SCENARIO(a_reset_leads_to_no_other_however_long_the_queue) {
   }
 }
 
+SCENARIO(a_cleared_task_set_leads_to_no_reset_however_long_the_queue) {
+  BusyCluster stage(seed, 12, 45s);
+  stage.faults.meddle(san::Management::clear_task_set);
+  stage.referee.note_all_stalled(50s);
+  stage.require_quiet(0, 50s);
+}
+
 SCENARIO(a_reset_leads_to_no_other_although_a_path_is_slow_to_return) {
   BusyCluster stage(seed, 6, 3s);
   stage.faults.meddle(san::Management::reset);
