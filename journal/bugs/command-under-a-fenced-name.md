@@ -25,3 +25,6 @@ socket has three new commands.
 **Attacks.** The three first cases are gone. One new fault was found: with only `NAME` admitted, `check` and `ls` of a
 copy with the same serial number read the mounted original through its daemon, and called a damaged copy consistent.
 That is [mended](check-answers-for-another-lun.md).
+
+**Since then.** A binding that is in the file already is not written again, so a restart outlasts a local disk that has gone read-only
+(`test_a_restart_needs_no_write_to_the_local_disk`). It is still synced, so a local disk that hangs holds up a restart.

@@ -14,3 +14,6 @@ Broken: P8. Fixed. Found by the review of c8361e0.
 
 **Attacks.** With two optimised ports, neither BUSY nor ABORTED COMMAND on one delays the guest. If the good port is active but not optimised, the command
 never goes there, since rank comes first: the guest waits for as long as BUSY lasts, or gets EIO after 12 s, as before the fix.
+
+**Since then.** After twelve attempts, some 0.3 s, a retry takes a path of any rank. Each command pays that for as long as the preferred port refuses.
+`test_a_command_leaves_the_preferred_port_if_that_refuses_it` shows it.

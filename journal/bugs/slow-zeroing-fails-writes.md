@@ -16,3 +16,5 @@ real processes.
 **Attacks.** The stall of 90 s now fails none of 1,088 writes. The storm is worse than before: with 10 MiB/s of zeroing and 1,024 first writes on a volume of
 64 GiB, about 130 return and the rest hang. The claimer takes regions for every waiting write, and the pool gives back all beyond twice its depth just as their
 zeroing ends. The deadline used to end that livelock with EAGAIN. On 1 TiB, whose pool is deeper, storms of 1,024 and 4,096 writes ended.
+
+**Since then.** A host keeps twice as many free blocks as there are writes waiting, so the storm ends. The scenario `a_storm_of_first_writes_outwaits_slow_zeroing` shows it.

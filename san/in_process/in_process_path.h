@@ -22,7 +22,9 @@ class InProcessPath : public Path {
   // As when the kernel removes a disk: it never connects again, and what was sent lives on.
   void remove();
   // From now on, a portal of that number takes its connections and answers nothing.
-  void hang_logins_at(uint16_t portal) { hangs_in_login_ |= nexus_.portal == portal; }
+  void hang_logins_at(uint16_t portal, bool hangs) {
+    if (nexus_.portal == portal) hangs_in_login_ = hangs;
+  }
   void ban() { is_banned_ = true; }  // the array does not admit its name
 
   // Aborts from now on at any use by the wrong thread: all is the host's own but for a shared

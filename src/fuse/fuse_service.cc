@@ -158,8 +158,7 @@ class FuseService final : public Service {
 
   Task<> keep_a_keeper() {
     while (!connection_->stopping) {
-      const Result<int> connection = mount_.start_keeper(host_.saved_state().descriptors(),
-                                                         host_.volume()->deadlines().stale_window);
+      const Result<int> connection = mount_.start_keeper(host_.saved_state().descriptors());
       if (connection) {
         keeper_.assign(*connection);
         co_await completion([&](auto done) { keeper_.async_wait(keeper_.wait_read, done); });

@@ -9,8 +9,6 @@
 namespace atsfs::fuse {
 namespace {
 
-constexpr Duration least_patience = 20s;
-
 struct Heading {
   uint64_t version;  // the file's first word, in every version
   char host_name[max_host_name_bytes + 1];
@@ -90,10 +88,8 @@ Status KeptMount::begin(int device) {
   return ok();
 }
 
-Result<int> KeptMount::start_keeper(FdStore& fd_store, Duration stale_window) {
-  KeeperOptions options = options_;
-  if (options.patience == 0s) options.patience = std::max(stale_window, least_patience);
-  Result<Keeper> next = Keeper::start(options, mount_fds_, fd_store, keeper_);
+Result<int> KeptMount::start_keeper(FdStore& fd_store) {
+  Result<Keeper> next = Keeper::start(options_, mount_fds_, fd_store, keeper_);
   // Whatever becomes of the next, or the last would end the mount under a daemon that serves it.
   const bool must_relieve_the_last = keeper_ && guard("daemon_relieves_the_last_keeper");
   if (must_relieve_the_last) keeper_->relieve();

@@ -49,7 +49,7 @@ class KeptMount {
   // The directory has just been mounted through `device`.
   Status begin(int device);
   // Once this daemon serves, and again if its keeper dies. Returns Keeper::connection().
-  Result<int> start_keeper(FdStore& fd_store, Duration stale_window);
+  Result<int> start_keeper(FdStore& fd_store);
   // From here on the mount dies with this daemon.
   void dismiss_keeper();
   // Also closes the device, so that an unmount need not wait for any request.

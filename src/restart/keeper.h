@@ -27,8 +27,8 @@ namespace atsfs {
 struct KeeperOptions {
   std::filesystem::path mountpoint;
   // How long it waits for a daemon to come. One that has come has six times as long to serve,
-  // counted from when the last one that served died. With 0, the daemon chooses.
-  Duration patience{};
+  // counted from when the last one that served died.
+  Duration patience = 20s;
   // If no service manager restarts the daemon, the keeper runs this command.
   std::vector<std::string> restart_command;
 };

@@ -214,8 +214,11 @@ bool Pool::should_give_back(const HeldRegion& region, bool famine) const {
     reached("region_given_back_on_request");
     return true;
   }
+  // The claimer would only take it again for the writes that wait, and its zeroing would be wasted.
+  const uint64_t wanted =
+      std::max<uint64_t>(depth_.blocks(), guard("waiters_keep_their_regions") ? waiters_.count : 0);
   return &region != current_.get() && region.free_blocks() > 0 && region.is_idle() &&
-         stock_.held - region.free_blocks() >= 2 * uint64_t(depth_.blocks());
+         stock_.held - region.free_blocks() >= 2 * wanted;
 }
 
 Task<> Pool::release(RegionPointer region) {

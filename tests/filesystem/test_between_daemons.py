@@ -176,13 +176,6 @@ def test_a_new_daemon_ends_a_mount_that_only_a_stuck_process_holds(cast):
     assert guest.answer() in LOST
 
 
-def test_open_files_wait_for_a_daemon_for_half_a_minute(cast):
-    host, = cast.lab(hosts=1).hosts
-    guest = cast.holder(host.mount / "image").do(SAVE)
-    host.kill_daemon()
-    assert outcome(guest, SAVE, seconds=30) == "no answer", "the guest got an error"
-
-
 @pytest.mark.alone  # another test's mount would take the device number
 def test_a_daemon_that_is_slow_to_stop_leaves_the_next_mount_alone(cast):
     first, second = cast.lab(hosts=1), cast.lab(hosts=0)

@@ -65,6 +65,14 @@ def test_a_workers_command_leaves_a_port_that_refuses_it(cast):
         lab.san.clear(busy)
 
 
+def test_a_command_leaves_the_preferred_port_if_that_refuses_it(cast):
+    lab = cast.lab(hosts=0, cache="protected", san_options={"portals": 2, "alua": "announced"})
+    lab.san.fault("non-optimised", portal=2)
+    guest = cast.holder(lab.add_host().mount / "image").do(SAVE.format("A"))
+    lab.san.fault("busy", portal=1)
+    assert outcome(guest, SAVE.format("B"), seconds=30) is None, "a write hangs beside a port that works"
+
+
 def test_a_port_that_shows_no_lun_does_not_keep_a_host_from_joining(cast):
     lab = cast.lab(hosts=0)
     other = cast.enter_context(San(lab.directory / "other", size="16G", admit="iqn.nobody:x", strangers="no-lun"))

@@ -110,6 +110,19 @@ def test_nor_does_it_after_a_reboot(make_lab):
     assert not lets_a_late_write_in_by_a_command(make_lab, reboot)
 
 
+def test_a_restart_needs_no_write_to_the_local_disk(make_lab):
+    lab = make_lab(hosts=1, format_options=NAMED, mount_options=NAMED)
+    (host,) = lab.hosts
+    wait_until(lambda: host.state()["paths"][0]["sessions"] == 4, "every session")
+    bindings = Path("/var/lib/atsfs/names", lock_of(host).name)
+    subprocess.run(["mount", "--bind", "-o", "ro", bindings, bindings], check=True)
+    try:
+        host.restart()
+        (host.mount / "file").write_text("served")
+    finally:
+        subprocess.run(["umount", "--lazy", bindings], check=True)
+
+
 def test_commands_of_one_name_register_one_at_a_time(make_lab):
     lab = make_lab(hosts=1, san_options={"reservations": "name"})
     name = ["--initiator-name", "iqn.2027-01.com.example:ops"]

@@ -332,9 +332,9 @@ Action define(CLI::App& app) {
   app.add_option("--run-directory", options->run_directory,
                  "For this host's lock, exports and restart record; in RAM (one under /run/atsfs)")
       ->type_name("DIRECTORY");
-  add_duration_option(app, "--restart-wait", options->keeper.patience,
-                      "How long open files wait for a daemon that has died to be started again "
-                      "(the stale window, and at least 20s)");
+  add_duration_option(
+      app, "--restart-wait", options->keeper.patience,
+      "How long open files wait for a daemon that has died to be started again (20s)");
   // It brings guests back after a power cut however late the array is; there is no figure. It is
   // off so that a wrong URL fails at once. Turn it on for a mount at boot, as the package's unit
   // does. See journal/whole-hosts.md.

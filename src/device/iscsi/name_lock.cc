@@ -32,7 +32,7 @@ FileDescriptor open_under(const std::string& top, const std::string& path) {
 int sync_bindings(const std::string& path) {
   for (const char* each : {path.c_str(), "/var/lib/atsfs/names", "/var/lib/atsfs", "/var/lib"}) {
     const FileDescriptor file(open(each, O_RDONLY | O_CLOEXEC));
-    if (!file || fsync(file.number()) != 0) return errno;
+    if (!file || (fsync(file.number()) != 0 && errno != EROFS)) return errno;
   }
   return 0;
 }
@@ -60,6 +60,9 @@ Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const 
   }
   lock->path_ = path_of("/var/lib", name, lun);
   lock->file_ = open_under("/var/lib", lock->path_);
+  // A local disk that has gone read-only must not fail a restart, which binds nothing new.
+  if (!lock->file_)
+    lock->file_ = FileDescriptor(open(lock->path_.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   if (!lock->file_ || pread(lock->file_.number(), &lock->bindings_, sizeof bindings_, 0) < 0) {
     return fail_with_errno(Code::io, "cannot use {}", lock->path_);
   }
@@ -153,9 +156,8 @@ Task<Status> NameLock::bind(EventLoop& loop, size_t seat, const IscsiLogin& logi
   login.initiator.copy(binding.initiator.data(), sizeof(Text));
   login.chap_user.copy(binding.chap_user.data(), sizeof(Text));
   if (is_durable_[seat] && bindings_.at(seat) == binding) co_return ok();
-  bindings_.at(seat) = binding;
   is_durable_[seat] = false;
-  CO_TRY(save(seat));
+  CO_TRY(save(seat, binding));
   // A slow local disk must not hold up the heartbeat.
   BlockingCalls calls(loop);
   const auto error = std::make_shared<int>();
@@ -167,14 +169,18 @@ Task<Status> NameLock::bind(EventLoop& loop, size_t seat, const IscsiLogin& logi
 }
 
 void NameLock::unbind(size_t seat) {
-  bindings_.at(seat) = {};
-  (void)save(seat);  // to stay bound is safe
+  is_durable_[seat] = false;
+  (void)save(seat, {});  // to stay bound is safe
 }
 
-Status NameLock::save(size_t seat) const {
+Status NameLock::save(size_t seat, const Binding& binding) {
   constexpr ssize_t bytes = sizeof(Binding);
-  if (pwrite(file_.number(), &bindings_[seat], bytes, off_t(seat) * bytes) == bytes) return ok();
-  return fail_with_errno(Code::io, "cannot write {}", path_);
+  if (bindings_.at(seat) != binding &&
+      pwrite(file_.number(), &binding, bytes, off_t(seat) * bytes) != bytes) {
+    return fail_with_errno(Code::io, "cannot write {}", path_);
+  }
+  bindings_[seat] = binding;
+  return ok();
 }
 
 }  // namespace atsfs

@@ -60,7 +60,7 @@ class NameLock {
     bool operator==(const Binding&) const = default;
   };
 
-  Status save(size_t seat) const;
+  Status save(size_t seat, const Binding& binding);
 
   std::string path_;
   FileDescriptor lock_;  // which holds the mountpoint

@@ -34,6 +34,14 @@ bool is_refused_for_good(const Link& link, bool is_new_extra, uint32_t snubs) {
          guard("refused_session_is_done_without");
 }
 
+// Logins begin at 0, 5, 25, 85 and 105 s: one is fresh between a stall of 90 s and the stale
+// window.
+Duration next_patience(Duration last) {
+  const bool was_the_longest =
+      last == limit_of_a_queued_login && guard("long_login_is_followed_by_a_short_one");
+  return std::min(4 * (was_the_longest ? login_limit : last), limit_of_a_queued_login);
+}
+
 Status check_active(const Link& link) {
   if (is_active(link.port.state)) return ok();
   return fail(Code::not_ready, "the array's port is {}", name_of(link.port.state));
@@ -190,7 +198,7 @@ Task<Status> LinkKeeper::log_in(Link& link) {
   if (const Duration took = runtime_.now() - began; took < limit) {
     links_.note_login_time(took);
   } else if (guard("logins_patience_grows")) {
-    link.login_patience = std::min(4 * limit, limit_of_a_queued_login);
+    link.login_patience = next_patience(limit);
   }
   CO_TRY(login);
   link.login_patience = login_limit;

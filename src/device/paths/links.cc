@@ -103,10 +103,10 @@ bool Links::is_among_best(const Link& link) const {
 
 // The least loaded of the best sessions that answer; equals take turns. One for each path is enough
 // for the core, and lets it send many commands in one system call.
-Link* Links::choose(Standing needed, const Link* avoided) {
+Link* Links::choose(Standing needed, const Link* avoided, bool at_any_rank) {
   auto load = [&](const Link& link) {
-    return std::tuple(link.traffic.silent_ticks, link.rank(),
-                      avoided && path_of(link) == path_of(*avoided),
+    const bool is_avoided = avoided && path_of(link) == path_of(*avoided);
+    return std::tuple(link.traffic.silent_ticks, is_avoided && at_any_rank, link.rank(), is_avoided,
                       link.sharing.loan && link.sharing.loan->is_in_use(), is_extra(link),
                       link.traffic.outstanding + link.traffic.waiting);
   };
@@ -291,6 +291,17 @@ bool Links::is_outage(bool was_reset) const {
   return !is_any_usable() && !(was_reset && guard("reset_hides_no_failure"));
 }
 
+// Its port may have been mended, and have forgotten the login that is being waited for.
+void Links::begin_afresh(Link& link) {
+  const bool waits_in_vain = link.has_failed() && link.state() == Link::State::coming_up &&
+                             !link.path().is_connected() && link.login_patience > login_limit;
+  if (waits_in_vain && guard("outage_cuts_an_old_login_short")) {
+    link.login_patience = login_limit;
+    link.path().disconnect();
+  }
+  link.excuse();
+}
+
 void Links::drop(Link& link, LoginNumber session, std::string_view why) {
   bool logging_in = !link.is_usable() && !link.path().is_connected();
   if (link.session() != session || logging_in) return;
@@ -302,7 +313,7 @@ void Links::drop(Link& link, LoginNumber session, std::string_view why) {
   if (is_outage(was_reset)) {
     ++outages_;
     // So it was the array that had failed, and we were only slow to learn that here.
-    for (Link& other : links_) other.excuse();
+    for (Link& other : links_) begin_afresh(other);
   }
   // Where preemption is not known to drain, every takeover resets the LUN.
   const bool is_expected = was_reset && !lun_.info().preemption_drains;

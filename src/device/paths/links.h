@@ -50,8 +50,9 @@ class Links {
   Link& add(std::unique_ptr<Path> path);  // in the first vacant link, or else in a new one
 
   bool is_among_best(const Link& link) const;  // by rank, and of some use
-  // Not on the path of `avoided`, if another is as good.
-  Link* choose(Standing needed = Standing::established, const Link* avoided = nullptr);
+  // Not on the path of `avoided` if another is as good, or with `at_any_rank` if another will do.
+  Link* choose(Standing needed = Standing::established, const Link* avoided = nullptr,
+               bool at_any_rank = false);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
@@ -94,6 +95,7 @@ class Links {
   void heed(Link& link, LoginNumber session, const Reply& reply);
   void heed_workers_notice(Link& link);
   void note_news_of_ports();
+  void begin_afresh(Link& link);
   size_t present_paths() const;
   bool is_outage(bool was_reset) const;
 

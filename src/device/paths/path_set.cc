@@ -12,6 +12,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint32_t max_failed_attempts = 64;
+constexpr uint32_t attempts_at_the_best_rank = 12;  // some 0.3 s
 // A login is the gentler way to end a session, so it gets this long before a preemption is tried.
 constexpr Duration login_head_start = 500ms;
 // Many times what 48 hosts need to log in again.
@@ -241,7 +242,8 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
     if (is_recalled(lane, recalls)) co_return fail(recalled());
     Link* link = nullptr;
     while (must_hold(command, lane) ||
-           !(link = links_.choose(announcement_.needed_for(command), last))) {
+           !(link = links_.choose(announcement_.needed_for(command), last,
+                                  attempt >= attempts_at_the_best_rank))) {
       CO_TRY(links_.check_not_ended());
       co_await links_.changed().wait();
     }

@@ -105,8 +105,8 @@ void Life::stop(std::string reason) {
   if (volume_ && !std::exchange(is_stopping_, true)) stopping_.spawn(volume_->stop(reason));
 }
 
-void Life::hang_logins_at(uint16_t portal) {
-  for (san::InProcessPath* path : paths_) path->hang_logins_at(portal);
+void Life::hang_logins_at(uint16_t portal, bool hangs) {
+  for (san::InProcessPath* path : paths_) path->hang_logins_at(portal, hangs);
 }
 
 void Life::crash() {

@@ -50,7 +50,7 @@ class Life {
   // The process is killed. Nothing more is sent, but what was sent may still land. Requests that
   // were running do return, and whatever they return must be ignored.
   void crash();
-  void hang_logins_at(uint16_t portal);
+  void hang_logins_at(uint16_t portal, bool hangs = true);
   Task<Status> unmount();
 
   bool is_mounting() const { return !volume_ && !is_over_; }

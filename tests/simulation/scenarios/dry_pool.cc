@@ -73,6 +73,27 @@ SCENARIO(a_first_write_outwaits_a_stall_of_zeroing) {
   stage.finish();
 }
 
+// Many more writes wait than the pool is deep.
+SCENARIO(a_storm_of_first_writes_outwaits_slow_zeroing) {
+  constexpr uint64_t writes = 1024;
+  ClusterOptions options = slowly_zeroing(seed, 100ms);
+  fit_array(options, 48);
+  Stage stage(options);
+  stage.mount(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.must(image.truncate(writes * block_bytes));
+  stage.referee.note_impaired(stage.life(0), writes * 125ms);  // by its array
+  std::vector<const std::optional<Status>*> outcomes;
+  for (uint64_t block = 0; block < writes; ++block) {
+    outcomes.push_back(&stage.begin(image.write(block * block_bytes + page_bytes, page_bytes)));
+  }
+  stage.cluster.run_for(writes * 125ms);
+  for (const auto* outcome : outcomes) {
+    require(outcome->has_value() && (*outcome)->has_value(), "P7", "a write has got no block");
+  }
+  stage.finish({});
+}
+
 // The pool's first batch is still on its way, and will be for most of a second.
 CheckedFile& create_while_dry(Stage& stage) {
   soil_and_mount(stage);

@@ -238,7 +238,33 @@ SCENARIO(a_port_that_answers_no_login_after_a_power_cut_is_soon_given_up) {
   stage.faults.power_cut({.outage = 1s});
   for (size_t host = 0; host < 6; ++host) stage.life(host).hang_logins_at(2);
   stage.referee.note_outage(12s);
-  stage.require_quiet(3, 12s);  // their clocks tick up to a second apart, and the board waits 0.4 s
+  stage.require_quiet(2, 12s);
+}
+
+SCENARIO(logins_that_are_swallowed_for_90_s_cost_only_time) {
+  BusyCluster stage(seed, 2, 0s);
+  Life& host = stage.life(1);
+  stage.referee.note_impaired(host, 110s);
+  for (uint16_t portal : {1, 2}) host.hang_logins_at(portal);
+  stage.cluster.array().drop_connections({host.machine().name});
+  stage.cluster.run_for(90s);
+  for (uint16_t portal : {1, 2}) host.hang_logins_at(portal, false);
+  stage.cluster.run_for(20s);
+  require(stage.writes_in(1s) > 0, "P8", "the host is still waiting for a login");
+  stage.require_quiet(0, 1s);
+}
+
+// As when an array's controllers are upgraded in turn.
+SCENARIO(a_port_that_swallowed_logins_is_used_as_soon_as_the_other_dies) {
+  BusyCluster stage(seed, 2, 0s);
+  Life& host = stage.life(1);
+  stage.referee.note_impaired(host, 1h);
+  host.hang_logins_at(2);
+  stage.cluster.array().drop_connections({host.machine().name, 2});
+  stage.cluster.run_for(70s);
+  host.hang_logins_at(2, false);
+  stage.faults.hinder(host, {cut_off, {.portal = 1}, 1h});
+  stage.require_quiet(2, 5s);
 }
 
 SCENARIO(retries_at_a_dead_port_leave_room_in_the_queue_of_logins) {
