@@ -12,4 +12,4 @@ Broken: P8. Fixed where the array has FUA; without, the read of the slots can st
 
 **Cost.** See [writing through](../write-through.md#cost).
 
-**Attacks.** None yet.
+**Attacks.** The first script passes, with and without FUA. No request waited over 0.6 s, though the array refused a third of the writes.

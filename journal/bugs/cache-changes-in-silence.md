@@ -12,4 +12,5 @@ Broken: P1. Fixed, but for one window, which is a known issue. Found by the revi
 
 **Cost.** See [writing through](../write-through.md#cost).
 
-**Attacks.** None yet.
+**Attacks.** The power cuts of [the attack on `sync`](sync-saves-nothing.md) lost nothing. Guests were resumed with every answered write after an unanswered write, a failed one and a failed flush, with and without FUA.
+A silent switch or drop was only read for, since the array's command line has neither.

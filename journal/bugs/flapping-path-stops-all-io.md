@@ -12,4 +12,5 @@ Broken: P8. Fixed where the array has FUA; without, the read of the slots can st
 
 **Cost.** See [writing through](../write-through.md#cost).
 
-**Attacks.** None yet.
+**Attacks.** The first script passes both ways, with waits of 4 s and 2 s at most. With both of its faults at once, a punch waited up to 47 s, even on a protected cache, where it did not wait before: a failure in the transport counts as a failed write-out, so the zeroing is sent again and not read back.
+Drops during a reservation of 8 GiB had 576 MiB read back.

@@ -12,4 +12,5 @@ Broken: guests on sockets outlive a stop and a start. Fixed. Found by an attack 
 
 **Cost.** An older copy that is put back while both witnesses are gone is not noticed. If the LUN is rolled back to match, neither is that.
 
-**Attacks.** None yet.
+**Attacks.** An old, an empty and a partly new run directory undid no write. With no witness, an old one let a guest go on with all its writes. With the LUN rolled back too, the guest read what it had overwritten and fsynced, where the version before refused it.
+After an upgrade by a stop and a start the data was whole, and no guest of the older version was served.

@@ -12,4 +12,5 @@ Broken: P1, for whoever saves with those. Fixed. Found by the review of c8361e0.
 
 **Cost.** See [writing through](../write-through.md#cost).
 
-**Attacks.** None yet.
+**Attacks.** The first script passes. Unsynced writes, ragged writes, punches and zeroings were checked through 701 power cuts, 107 restarts and 78 deaths of a host, with and without FUA, WRITE SAME and a notice: none of 31,935 answered changes was lost, where the version before lost some at once.
+New with the fix: a heartbeat that fails after taking effect waits for a flush, so where flushes outlast the grace its host is taken over.

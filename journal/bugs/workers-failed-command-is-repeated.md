@@ -12,4 +12,4 @@ Broken: P9. Fixed. Found by the review of c8361e0.
 
 **Cost.** See [writing through](../write-through.md#cost).
 
-**Attacks.** None yet.
+**Attacks.** The first script passes. The array failed the read twice, its guest got an error, and the neighbour waited 0.1 s at most.
