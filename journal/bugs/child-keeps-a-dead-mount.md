@@ -23,4 +23,7 @@ wait is not killable, calls hang until the next daemon starts. Only a third proc
 **Cost.** Three system calls for each notice, and 3 s for such a start. A daemon that is not root cannot abort the old
 mount, and only detaches it.
 
-**Attacks.** None yet.
+**Attacks.** A host with a file export was killed or stopped and started at once, 24 times, and always mounted. But a
+healthy mount can be aborted: a daemon that found the directory free, and then waited for its LUN, takes 3 s of silence
+from a mount made meanwhile for death. It did so beside a paused daemon and between two daemons, but not beside a
+stalled array.

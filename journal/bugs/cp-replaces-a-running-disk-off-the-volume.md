@@ -18,4 +18,5 @@ and `cp` fails and says so.
 
 **Cost.** A few system calls, or three walks through `/proc`.
 
-**Attacks.** None yet.
+**Attacks.** A writer was refused, as was one with only a mapping. A reader, a copy onto itself and a dangling link were
+no obstacle, nor, in 120 copies, a name that had just been made or removed, here or by a peer.

@@ -18,4 +18,6 @@ cases.
 
 **Cost.** `atsfs restart` reads a sector, and waits up to 3 s for it. The saved state has a new field.
 
-**Attacks.** None yet.
+**Attacks.** Open files outlasted a restart and a crash with 4 KiB overwritten, 64 KiB zeroed or a medium error, and
+after a peer's upgrade, change of deadlines or grow. If the damage came before the host had noticed that grow, `atsfs
+restart --check` refused, and a restart all the same failed.

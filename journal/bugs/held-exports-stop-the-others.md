@@ -13,4 +13,4 @@ the read hangs.
 
 **Cost.** The daemon can hold a request of 1 MiB for each of 960 exports, where a thread stopped at 424 MiB.
 
-**Attacks.** None yet.
+**Attacks.** Only read, and nothing was found.

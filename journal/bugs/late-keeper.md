@@ -21,4 +21,6 @@ test.
 
 **Cost.** A daemon in the foreground must be started again by hand after a late keeper.
 
-**Attacks.** None yet.
+**Attacks.** A keeper that was paused for 1 s as its daemon was killed lost nothing, and a mount on another directory
+was refused with two URLs too. That refusal is also given, wrongly, if the last directory now has a mount of the same
+URL under another host name.

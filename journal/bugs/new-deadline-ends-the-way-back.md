@@ -14,4 +14,5 @@ change is refused.
 
 **Cost.** To do both takes two commands.
 
-**Attacks.** None yet.
+**Attacks.** Both deadlines were changed, by URL and by mountpoint, under a host that lacks the newest feature, and that
+host mounted again. It was an earlier 0.3, and not 0.2.

@@ -13,4 +13,5 @@ fails.
 
 **Cost.** A new `--host`, too, waits for an unmount. The saved state has a new field.
 
-**Attacks.** None yet.
+**Attacks.** A restart from the version before runs that version, so no name is read from a table that has none. Nothing
+was found.

@@ -17,4 +17,6 @@ outlive their volume and bear out its superblock, `format --force` zeroes them i
 **Cost.** A repair reads the tables once more. A volume with no record left in them must be formatted. A format to
 another shape zeroes the old tables.
 
-**Attacks.** None yet.
+**Attacks.** It refused after each of three changes of shape. It can still be fooled if the earlier volume's superblocks
+were wiped before the format, so that its tables stayed: data counts as nobody's, and a few records in free blocks are
+then a majority. Such a repair changed up to 6 MiB of an image.

@@ -14,4 +14,5 @@ child is elsewhere, or the generation has gone back.
 
 **Cost.** Each plan reads the xattr table once more.
 
-**Attacks.** None yet.
+**Attacks.** After 500 random creates and deletes, with attributes and locks, the physical sectors of two leases were
+zeroed. In six such volumes no file's data was lost.

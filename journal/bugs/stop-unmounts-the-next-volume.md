@@ -15,4 +15,5 @@ libfuse unmounted by the path alone.
 
 **Cost.** A mount whose connection was aborted stays, dead, until `umount` or the next daemon.
 
-**Attacks.** None yet.
+**Attacks.** A new daemon was started on the directory 0 to 90 ms after the last got SIGTERM, 12 times, and kept its
+mount. No orderly stop left a mount or a file export behind.

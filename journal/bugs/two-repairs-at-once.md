@@ -18,4 +18,5 @@ runs.
 **Cost.** One read for each half of a grace. Two repairs may end each other, and then one must be run again. The
 superblock's `author`, which nothing reads, is no longer always none after a repair.
 
-**Attacks.** None yet.
+**Attacks.** Of two repairs with timed fencing, begun 0, 0.5 and 2 s apart, one ended with an error each time, and the
+mark stayed until the other was done. Without the fix both succeeded, and the first took the mark off.

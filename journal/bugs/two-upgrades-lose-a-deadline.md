@@ -14,4 +14,4 @@ to the copy likewise.
 
 **Cost.** One more read.
 
-**Attacks.** None yet.
+**Attacks.** In 15 pairs at once both changes were kept, in the superblock and in its copy.

@@ -13,4 +13,5 @@ No test runs 0.2 itself.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Not with 0.2. An earlier 0.3 that saves another version ran in the new one's place after a restart and a
+crash, and its open file went on.

@@ -13,4 +13,5 @@ again.
 
 **Cost.** As after any unmount with no daemon, nothing is given back: a peer or the next mount recovers the host.
 
-**Attacks.** None yet.
+**Attacks.** Twelve restarts by a keeper, with the mountpoint given as a relative path, a link or with a final dot, were
+not mistaken for an unmount. By the code, a daemon that systemd starts still mounts again.
