@@ -38,7 +38,9 @@ class FuseService final : public Service {
         options_(std::move(options)),
         filesystem_(std::in_place, host, mount.records()),
         keeper_(host.loop().context()),
-        tasks_(host.loop()) {}
+        tasks_(host.loop()) {
+    host.add_command("check-answers", std::bind_front(&FuseService::check_answers, this));
+  }
 
   ~FuseService() override {
     if (!connection_) return;
@@ -102,6 +104,15 @@ class FuseService final : public Service {
   }
 
  private:
+  Task<Result<Json>> check_answers(Json) {
+    const std::optional<uint32_t> user = filesystem_->answers.find_stuck_user();
+    if (!user) co_return Json::object();
+    co_return fail(Code::busy,
+                   "a read of user {} waits for a locked page; end that user's FUSE mounts with "
+                   "umount -f",
+                   *user);
+  }
+
   // The kernel knows files by their ids on the old volume.
   Status give_up_inherited_mount() {
     spdlog::error(

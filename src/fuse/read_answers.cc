@@ -10,7 +10,7 @@ namespace {
 
 // One user may run every guest, and an answer copies its data.
 constexpr size_t max_threads_of_a_user = 8, max_threads_in_all = 1024;
-constexpr Duration longest_idleness = 10s, pause_without_a_thread = 10ms;
+constexpr Duration longest_idleness = 10s, longest_answer = 5s, pause_without_a_thread = 10ms;
 
 // It fails only if the mount has been aborted, and then nobody waits for it.
 void send_answer(int device, uint64_t request, int error, std::span<const uint8_t> body) {
@@ -26,7 +26,7 @@ void send_answer(int device, uint64_t request, int error, std::span<const uint8_
 struct ReadAnswers::Answer : std::suspend_always {
   bool await_suspend(std::coroutine_handle<> self) {
     waiter = self;
-    return owner.line_up(request.uid, *this);
+    return owner.line_up(*this);
   }
   bool await_resume() const { return is_sent; }
 
@@ -37,13 +37,14 @@ struct ReadAnswers::Answer : std::suspend_always {
   int error;
   std::span<const uint8_t> body;
   std::coroutine_handle<> waiter{};
+  std::chrono::steady_clock::time_point admitted_at{};
   bool is_sent = false;
 };
 
 ReadAnswers::~ReadAnswers() {
   std::unique_lock lock(mutex_);
   is_ending_ = true;
-  for (auto& [user, line] : lines_) line.has_work.notify_all();
+  has_work_.notify_all();
   has_ended_.wait(lock, [this] { return threads_ == 0; });
 }
 
@@ -54,46 +55,71 @@ Task<> ReadAnswers::send(Runtime& here, int device, const fuse_in_header& reques
   while (!co_await answer) co_await here.sleep(pause_without_a_thread);
 }
 
-bool ReadAnswers::line_up(uint32_t user, Answer& answer) {
+std::optional<uint32_t> ReadAnswers::find_stuck_user() {
   const std::scoped_lock lock(mutex_);
+  const auto overdue = std::chrono::steady_clock::now() - longest_answer;
+  for (const auto& [user, line] : lines_) {
+    if (line.admitted.front()->admitted_at < overdue) return user;
+  }
+  return std::nullopt;
+}
+
+bool ReadAnswers::line_up(Answer& answer) {
+  const std::scoped_lock lock(mutex_);
+  const uint32_t user = answer.request.uid;
   Line& line = lines_[user];
-  if (line.waiting.size() >= line.idle && line.threads < max_threads_of_a_user &&
-      threads_ < max_threads_in_all) {
+  if (line.admitted.size() == max_threads_of_a_user) {
+    line.waiting.push_back(&answer);
+    return true;
+  }
+  if (threads_ <= admitted_ && threads_ < max_threads_in_all) {
     try {
-      std::thread thread(&ReadAnswers::work, this, user);
+      std::thread thread(&ReadAnswers::work, this);
       pthread_setname_np(thread.native_handle(), "answers");
       thread.detach();
-      ++line.threads, ++threads_;
+      ++threads_;
     } catch (const std::system_error&) {  // the machine is out of threads
     }
   }
-  if (line.threads == 0) {
+  if (threads_ == 0) {
     lines_.erase(user);
     return false;
   }
-  line.waiting.push_back(&answer);
-  line.has_work.notify_one();
+  admit(line, answer);
+  has_work_.notify_one();
   return true;
 }
 
-void ReadAnswers::work(uint32_t user) {
+void ReadAnswers::admit(Line& line, Answer& answer) {
+  answer.admitted_at = std::chrono::steady_clock::now();
+  line.admitted.push_back(&answer);
+  ready_.push_back(&answer);
+  ++admitted_;
+}
+
+void ReadAnswers::work() {
   std::unique_lock lock(mutex_);
-  Line& line = lines_.at(user);
   for (;;) {
-    ++line.idle;
-    line.has_work.wait_for(lock, longest_idleness,
-                           [&] { return !line.waiting.empty() || is_ending_; });
-    --line.idle;
-    if (line.waiting.empty()) break;
-    Answer& answer = *line.waiting.front();
-    line.waiting.pop_front();
+    has_work_.wait_for(lock, longest_idleness, [this] { return !ready_.empty() || is_ending_; });
+    if (ready_.empty()) break;
+    Answer& answer = *ready_.front();
+    ready_.pop_front();
     lock.unlock();
     send_answer(answer.device, answer.request.unique, answer.error, answer.body);
+    lock.lock();
+    Line& line = lines_.at(answer.request.uid);
+    std::erase(line.admitted, &answer);
+    --admitted_;
+    if (!line.waiting.empty()) {
+      admit(line, *line.waiting.front());
+      line.waiting.pop_front();
+    }
+    if (line.admitted.empty()) lines_.erase(answer.request.uid);
+    lock.unlock();
     answer.is_sent = true;
     answer.origin.send(answer.waiter);
     lock.lock();
   }
-  if (--line.threads == 0) lines_.erase(user);
   if (--threads_ == 0) has_ended_.notify_all();
 }
 

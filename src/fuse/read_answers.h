@@ -5,7 +5,7 @@
 // not show whether it is asynchronous.
 //
 // Invariants:
-// - A thread serves one user, who has a few at most, and none after some seconds without a read.
+// - One user's answers take a few threads at most, and an idle thread is anybody's.
 // - No thread that has a loop sends such an answer.
 #pragma once
 
@@ -16,7 +16,9 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "base/runtime.h"
 #include "base/task.h"
@@ -31,21 +33,25 @@ class ReadAnswers {
   // From any thread, whose loop is `here`, and for any request. Returns once it has been sent.
   Task<> send(Runtime& here, int device, const fuse_in_header& request, int error,
               std::span<const uint8_t> body = {});
+  // One whose answer has been on its way for some seconds. This process cannot end before it does.
+  std::optional<uint32_t> find_stuck_user();
 
  private:
   struct Answer;
   struct Line {
+    std::vector<Answer*> admitted;  // each is ready, or is being sent
     std::deque<Answer*> waiting;
-    std::condition_variable has_work;
-    size_t threads = 0, idle = 0;
   };
 
-  bool line_up(uint32_t user, Answer& answer);
-  void work(uint32_t user);
+  bool line_up(Answer& answer);
+  void admit(Line& line, Answer& answer);
+  void work();
 
   std::mutex mutex_;
-  std::map<uint32_t, Line> lines_;  // of the users that have a thread
-  size_t threads_ = 0;
+  std::map<uint32_t, Line> lines_;  // of the users that have an answer
+  std::deque<Answer*> ready_;
+  std::condition_variable has_work_;
+  size_t threads_ = 0, admitted_ = 0;
   bool is_ending_ = false;
   std::condition_variable has_ended_;
 };

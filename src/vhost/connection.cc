@@ -28,6 +28,23 @@ bool switches_cache_on(const Message& message) {
   return message.header.verb == Verb::set_config && message.as<ConfigWindow>().content[0] != 0;
 }
 
+// Such a message changes nothing that the other rings read.
+std::optional<uint32_t> only_ring_of(const Message& message) {
+  switch (message.header.verb) {
+    case Verb::set_ring_size:
+    case Verb::set_ring_base:
+    case Verb::set_ring_address:
+    case Verb::set_ring_enable:
+    case Verb::set_ring_error:
+    case Verb::set_ring_kick:
+    case Verb::set_ring_call:
+    case Verb::get_ring_base:
+      return message.as<RingNumber>().ring & ring_index_mask;
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 Connection::Connection(EventLoop& loop, Disk& disk, Descriptor socket,
@@ -116,7 +133,12 @@ Task<Status> Connection::converse() {
     }
     CO_ASSIGN(std::optional<Message> message, reader.peek(socket));
     if (message) {
-      co_await keep_queues_at_home();
+      // To fetch every ring for each ring's messages would lengthen a migration's downtime.
+      if (const std::optional<uint32_t> index = only_ring_of(*message); !index) {
+        co_await keep_queues_at_home();
+      } else if (queues_.contains(*index)) {
+        co_await queues_.at(*index).keep_at_home();
+      }
       CO_TRY(co_await deal_with(*message));
       reader.note_taken(kept_->receipts().taking);
       let_queues_go();

@@ -1,9 +1,11 @@
 #include "vhost/listener.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -43,6 +45,12 @@ Descriptor open_entry(int directory, const std::filesystem::path& name, struct s
 
 bool is_ours(const struct stat& status) { return status.st_uid == 0 || status.st_uid == geteuid(); }
 
+// Such a link as /proc/PID/root does not lead where its text says.
+bool is_in_proc(const Descriptor& link) {
+  struct statfs filesystem;
+  return fstatfs(link.number(), &filesystem) == 0 && filesystem.f_type == PROC_SUPER_MAGIC;
+}
+
 Result<Descriptor> open_directory(int start, const std::filesystem::path& path, int& links_left) {
   Descriptor here;
   for (const std::filesystem::path& name : path / ".") {
@@ -57,7 +65,12 @@ Result<Descriptor> open_directory(int start, const std::filesystem::path& path, 
         return fail(Code::denied, "{} has a link that is not root's, or a loop. Give the real path",
                     path.native());
       }
-      ASSIGN(next, open_directory(parent, target.data(), links_left));
+      if (is_in_proc(next)) {
+        next = Descriptor(openat(parent, name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+        if (!next) return fail_with_errno(Code::io, "cannot find {}", path.native());
+      } else {
+        ASSIGN(next, open_directory(parent, target.data(), links_left));
+      }
     }
     here = std::move(next);
   }

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import subprocess
 import types
 from pathlib import Path
 from xml.etree import ElementTree
@@ -98,6 +99,41 @@ def test_a_read_into_a_locked_page_holds_up_no_other_user(cast, way):
         assert neighbour.ask("sum(len(os.pread(f, MiB, 0)) for _ in range(20))") == 20 * MiB
 
 
+def test_many_users_who_keep_reading_leave_a_thread_for_the_next(cast):
+    host, = cast.lab(hosts=1).hosts
+    users = cast.holder(create(host.mount / "image"), flags="os.O_RDONLY | os.O_DIRECT")
+    users.do("def read_as(user):\n os.setresuid(user, user, 0); os.pread(f, 4096, 0); os.setresuid(0, 0, 0)")
+    threads = lambda: len(os.listdir(f"/proc/{host.pid}/task"))
+    before = threads()
+    users.do("for user in range(200000, 200500): read_as(user)")
+    assert threads() - before < 50, "idle threads are kept for their users"
+
+
+def test_a_restart_is_refused_while_an_answer_waits_for_a_locked_page(cast):
+    lab = cast.lab(hosts=1)
+    host, = lab.hosts
+    image = own_image(host, "image")
+    check = lambda: lab.atsfs("restart", "--check", host.mount, check=False)
+    with locked_page(cast, lab) as program:
+        program.do(f"read_into(pages, '{image}')")
+        wait_until(lambda: f"a read of user {NOBODY} waits" in check().stderr, "a refusal", 30)
+    wait_until(lambda: check().returncode == 0, "the answer to be sent")
+
+
+def test_a_message_for_one_ring_leaves_the_others_on_their_worker(cast):
+    lab = cast.lab(hosts=1, mount_options=["--workers", "1"])
+    qemu = cast.program("/", imports="front_end").do(f"disk = FrontEnd('{own_socket(lab)}', rings=64)")
+    assert qemu.ask("disk.succeeds(READ, length=4096)")
+    threads = Path(f"/proc/{lab.hosts[0].pid}/task")
+    sleeps = lambda: sum(int(line.split()[1]) for thread in threads.iterdir()
+                         if (thread / "comm").read_text().startswith("worker")
+                         for line in (thread / "status").read_text().splitlines() if line.startswith("voluntary"))
+    before = sleeps()
+    qemu.do("for ring in range(64): disk.send(GET_VRING_BASE, struct.pack('II', ring, 0)); disk._socket.recv(20)")
+    print("SLEEPS", sleeps() - before)
+    assert 0 < sleeps() - before < 64 * 10, "each message has fetched every ring"
+
+
 def test_a_users_locks_add_no_work_to_each_scrape(cast):
     host, = cast.lab(hosts=1).hosts
     for name in range(10):
@@ -178,6 +214,19 @@ def test_a_link_in_place_of_a_sockets_directory_leads_the_daemon_nowhere(cast):
     os.lchown(home / "sockets", 0, 0)
     lab.atsfs("export", host.mount / "name", "--socket", path.with_name("other"))
     assert (roots / "other").is_socket()
+
+
+def test_a_socket_can_be_made_in_another_mount_namespace(cast):
+    lab = cast.lab(hosts=1)
+    host, = lab.hosts
+    (hidden := host.directory / "hidden").mkdir()
+    container = cast.program("/").do("assert libc.unshare(0x20000) == 0")
+    inside = ["nsenter", "--mount", "--target", str(container.process.pid), "mount"]
+    subprocess.run([*inside, "--make-rprivate", "/"], check=True)
+    subprocess.run([*inside, "-t", "tmpfs", "none", hidden], check=True)
+    path = Path(f"/proc/{container.process.pid}/root{hidden}/socket")
+    lab.atsfs("export", create(host.mount / "image"), "--socket", path)
+    assert path.is_socket() and not os.listdir(hidden)
 
 
 @pytest.mark.parametrize("is_accepted", [True, False])

@@ -24,7 +24,7 @@ from processes import wait_until
 FULL = 2**64 - 2
 FUSE_READ, BATCH_FORGET, NOTIFY_STORE, KEEP_CACHE, READ_PARTS = 15, 42, 4, 2, 7
 SET_DUMPABLE, SO_PEERPIDFD, CLONE3 = 4, 77, 435
-_libc = ctypes.CDLL(None)
+_libc, _kept = ctypes.CDLL(None), []
 
 
 def address_of(memory):
@@ -61,6 +61,14 @@ def slow_interrupts(path, rings=255):
     in_child(attack)
 
 
+def spin(processor, wait):
+    os.sched_setaffinity(0, processor)
+    os.read(wait, 1)
+    end = time.monotonic() + 15
+    while time.monotonic() < end:
+        pass
+
+
 def punch_slowly(path, size=512 * MiB):
     """A fault on the ring waits for the punch, whose process is starved. Returns that process."""
     disk, processor = FrontEnd(path, size=size), {max(os.sched_getaffinity(0))}
@@ -68,13 +76,6 @@ def punch_slowly(path, size=512 * MiB):
     os.posix_fallocate(disk.file, 0, size)
     disk.memory[BUFFER] = 1
     wait, go = os.pipe()
-
-    def spin():
-        os.sched_setaffinity(0, processor)
-        os.read(wait, 1)
-        end = time.monotonic() + 15
-        while time.monotonic() < end:
-            pass
 
     def punch():
         os.sched_setaffinity(0, processor)
@@ -87,7 +88,7 @@ def punch_slowly(path, size=512 * MiB):
             time.sleep(0.2)
 
     for _ in range(4):
-        in_child(spin)
+        in_child(spin, processor, wait)
     puncher, end = in_child(punch), time.monotonic() + 20
     with open("/proc/self/pagemap", "rb", 0) as pages:  # the punch begins by unmapping
         entry = (address_of(disk.memory) + BUFFER) // 4096 * 8
@@ -95,6 +96,33 @@ def punch_slowly(path, size=512 * MiB):
             time.sleep(0.0005)
     os.write(go, bytes(4))
     in_child(kick)
+    return puncher
+
+
+def share_during_a_slow_punch(path, size=16 * MiB):
+    """The punch keeps the file's mappings locked while it goes through them. Returns its starved process."""
+    disk, processor, file = FrontEnd(path), {max(os.sched_getaffinity(0))}, os.memfd_create("more")
+    os.posix_fallocate(file, 0, size)
+    wait, go = os.pipe()
+
+    def punch():
+        os.sched_setaffinity(0, processor)
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        fallocate(file, PUNCH_HOLE | KEEP_SIZE, 0, size)
+
+    for _ in range(4):
+        in_child(spin, processor, wait)
+    views = [mmap.mmap(file, size, mmap.MAP_SHARED | mmap.MAP_POPULATE) for _ in range(900)]
+    for view in views:
+        view.madvise(mmap.MADV_DONTFORK)
+    entries = [address_of(view) // 4096 * 8 for view in (views[0], views[-1])]
+    puncher, end = in_child(punch), time.monotonic() + 20
+    with open("/proc/self/pagemap", "rb", 0) as pages:
+        while all(os.pread(pages.fileno(), 8, entry)[7] & 0x80 for entry in entries) and time.monotonic() < end:
+            time.sleep(0.0005)
+    os.write(go, bytes(4))
+    disk.share(file)
+    _kept.append((disk, views))
     return puncher
 
 

@@ -36,9 +36,9 @@ def heartbeat_stops(lab, seconds=12):
 
 
 @contextlib.contextmanager
-def slow_punch(cast, socket):
+def slow_punch(cast, socket, attack="punch_slowly"):
     qemu = cast.program("/", user=NOBODY, imports="attacks").do("libc.prctl(SET_DUMPABLE, 1)")
-    puncher = qemu.ask(f"punch_slowly('{socket}')")
+    puncher = qemu.ask(f"{attack}('{socket}')")
     assert isinstance(puncher, int), puncher
     try:
         yield

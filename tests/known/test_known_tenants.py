@@ -3,10 +3,11 @@
 import time
 
 import pytest
-from cast import memory_kib, outcome
-from tenants import locked_page, own_image, own_socket, slow_punch
+from cast import comes_true, memory_kib, outcome
+from tenants import heartbeat_stops, locked_page, own_image, own_socket, slow_punch
 
 from known_issues import expect, known_issue
+from lab_host import RESTART
 from mounted import NOBODY, KiB, MiB
 
 
@@ -40,3 +41,38 @@ def test_many_reads_into_a_locked_page_hold_up_no_other_user(cast):
         program.do(f"kept = hold_read_buffers(pages, {paths})")
         time.sleep(1)
         expect(outcome(neighbour, "os.pread(f, MiB, 0)", seconds=5) is None, "another user's read waits")
+
+
+@pytest.mark.alone
+@known_issue("the core maps a guest's memory, which takes a lock that a punch holds")
+def test_memory_that_is_shared_during_a_slow_punch_does_not_stop_the_heartbeat(cast):
+    lab = cast.lab(hosts=1)
+    with slow_punch(cast, own_socket(lab), "share_during_a_slow_punch"):
+        expect(not heartbeat_stops(lab), "the heartbeat has stopped")
+
+
+@known_issue("a thread that waits for a page keeps its process from ending")
+def test_a_daemon_can_end_in_spite_of_a_read_into_a_locked_page(cast):
+    lab = cast.lab(hosts=1)
+    host, = lab.hosts
+    image = own_image(host, "image")
+    with locked_page(cast, lab) as program:
+        program.do(f"read_into(pages, '{image}')")
+        time.sleep(1)
+        host.signal(RESTART)
+        expect(comes_true(lambda: not host.is_running(), 5), "the old daemon stays, and keeps the next out")
+
+
+@pytest.mark.alone
+@known_issue("requests whose answers wait for a page keep their room in the backlog")
+def test_many_reads_behind_a_locked_page_hold_up_no_other_users_write(cast):
+    lab = cast.lab(hosts=1)
+    host, = lab.hosts
+    image = own_image(host, "image")
+    neighbour = cast.holder(host.mount / "neighbour").do("os.write(f, bytes(MiB))")
+    with locked_page(cast, lab) as program:
+        program.do(f"f = os.open('{image}', os.O_RDONLY | os.O_DIRECT); requests = Requests(20000, 65536)")
+        program.do("for _ in range(16): requests._submit(READ, f, address_of(pages), 4096, 0)")
+        outcome(program, "for _ in range(19000): requests.submit(READ, f, 0)")
+        time.sleep(2)
+        expect(outcome(neighbour, "os.pwrite(f, bytes(4096), 0)", seconds=5) is None, "another user's write waits")

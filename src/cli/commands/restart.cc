@@ -28,6 +28,11 @@ Result<int> run(const Options& options) {
   if (failed_with(looked, Code::damaged)) {
     return fail(Code::damaged, "the next daemon could not start: {}", looked.error().message);
   }
+  const Result<Json> answers =
+      call_daemon(mountpoint, {{"command", "check-answers"}}, longest_look);
+  if (failed_with(answers, Code::busy)) {
+    return fail(Code::busy, "this daemon could not end: {}", answers.error().message);
+  }
   if (options.only_checks) return 0;
   if (!before.value("is_supervised", false)) {
     return fail(Code::invalid,
