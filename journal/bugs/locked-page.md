@@ -8,7 +8,7 @@ over.
 **Cause.** The kernel locks the caller's pages inside our answer, even one that is an error, and inside the last close of the
 device.
 
-**Fix.** Every answer to a read, refusals included, is sent by a thread that serves only that user. A worker would not do, for
+**Fix.** Every answer to a read, refusals included, is sent by [a pool's thread](kept-answering-threads.md), of which a user can take eight. A worker would not do, for
 its other guests would wait for ever. A file export's device is closed in the background. Answers that wait keep their buffers,
 and a thread that is stuck keeps its process from ending: that is a known issue. Without `FUSE_ASYNC_DIO` the caller would lock
 its own pages, but each guest would have one request at a time.

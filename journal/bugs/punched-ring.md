@@ -1,6 +1,6 @@
 # A QEMU stopped the heartbeat by punching a hole in its ring
 
-Broken: P12. Fixed. Found by the review of c8361e0.
+Broken: P12. Fixed, but [not for memory that is being shared](punch-while-sharing.md). Found by the review of c8361e0.
 
 **How it showed.** The core waited in a page fault for a punch whose thread was starved, and its host was taken over.
 
