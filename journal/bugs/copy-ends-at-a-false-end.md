@@ -13,4 +13,5 @@ it.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Read for other ways to a false 0, and none was found. The first case now gets its whole MiB in 1,174 calls of
+1,174.

@@ -16,4 +16,6 @@ error without the fix. `AStopPutsWritesThatWaitForSpaceBackIntoTheirRing` has an
 **Cost.** The daemon writes to the available ring, which virtio leaves to the driver. A driver cannot reuse that slot before it
 has had one more answer. The ten minutes begin anew.
 
-**Attacks.** None yet.
+**Attacks.** A Linux guest with 28 writes waiting on two rings went through 81 pauses, migrations, cancellations, restarts and
+kills, some of them inside a stop. It saw no error, each write was answered, and every block was right. So too with the keeper
+killed, but for QEMU 7.2's [known hang](../kept-exports.md).

@@ -20,4 +20,7 @@ tries until its patience is over, and then gets `EIO`.
 
 **Cost.** A read beside a writer that truncates or trims without a pause can wait for the whole patience.
 
-**Attacks.** None yet.
+**Attacks.** 76,000 slowed reads beside trims, revivals, reuse, 3,000 closes on two hosts and 11 kills got no old or foreign
+byte. Two things broke. A read that spans a truncate which is cut off, and the next tenure's scrub, gets
+[zeros again](zeros-after-a-truncate.md), since a scrub does not raise `reuse_count`. And a starved read outlives SIGKILL, and
+held up its host's stop for 71 s.

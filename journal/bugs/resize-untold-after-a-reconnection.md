@@ -13,4 +13,5 @@ device is stopped, and does not ask when it reconnects.
 
 **Cost.** One needless announcement after each reconnection.
 
-**Attacks.** None yet.
+**Attacks.** After each of five reconnections the guest heard within 0.8 s, and after a pause within 0.1 s. One that is paused,
+resized and then migrated is still not told, since its new QEMU has asked for the size already.

@@ -14,4 +14,5 @@ order.
 
 **Cost.** None. A request still passes each earlier one once.
 
-**Attacks.** None yet.
+**Attacks.** Read for a lost waking and for overtaking, and neither was found. The first case now takes 2.5 s of the daemon's
+time, and delays a read of another file by 0.13 s.

@@ -16,4 +16,6 @@ an append that was placed before may be on its way, but is now like one that has
 **Cost.** One child process at the first lock after a shrink. If it fails three times, the lock is granted and the `EBUSY` stays
 until the next.
 
-**Attacks.** None yet.
+**Attacks.** In 743 rounds, on the mount and on an export, three appends were on their way at the lock while the peer grew the
+file again. None was misplaced, and the holder was never refused. Nor was any of 1,465 appends misplaced by four holders who
+also cut the file 607 times.

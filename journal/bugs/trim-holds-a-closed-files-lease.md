@@ -14,4 +14,4 @@ unmapping.
 
 **Cost.** Beside a program that keeps closing the file, a turn is sure of 16 regions, and not of its whole batch.
 
-**Attacks.** None yet.
+**Attacks.** The first case now makes all of its 80 writes. The test is weak: it fails in only 2 runs of 5 without the fix.
