@@ -66,3 +66,67 @@ Each but for the table above.
 Kernel devices, timed fencing, real QEMU, libvirt and its hook; upgrades and mixed versions; `qualify`, and the refusals of `format` and of a second mount; a lost reservation, and a LUN that is
 cloned or rolled back; backing images; mappings; an export's owner; `--end-taken`; floods, bounds on memory, and hostile guests or arrays. Most known issues lie there, or need a sequence that these
 clients do not make, so a promise that held here can still be broken by one of them.
+
+## Again, after more fixes
+
+The same list was checked on new seeds at 239d9af, built with Debian's hardening. **Six bugs broke promises, of which two were known issues.** No run showed a lost fsynced write,
+a block in two files or a fenced host's write landing. Nothing that came after that commit was run, so the fix for dead mounts in 4368648 was not.
+
+| Checker | Seeds | Recorded calls | Faults |
+|---|---|---|---|
+| The one written from the documents: 9 labs | 9201 to 9209 | 279,583, and 2.3 million requests of busy guests | 713 |
+| The history checker: 8 mixes of options, 7 green | 92001 to 92008 | 418,371 | 144 |
+| The one for copies, rights, races and repair: 2 labs, both green | 9251, 9252 | 17,427 | 160 |
+| A new one, for growing files, `syncfs`, backing images and mappings: 7 labs | 9262 to 9264, 9267, 9270, 9271, 9273 | 149,894 | 532 |
+
+The first now has a target with no locks open its disk as a QEMU with `-incoming` does. Its judges are as strict as they were. The new one is not in this repository either,
+and went red when appends were replaced by zeros off the record. Four labs had a real stall of 90 s: of some hosts in 9202 and 9205, and of all in 9262 and 9273.
+
+### Broken at 239d9af
+
+| Promise | What was seen | Times | Seeds |
+|---|---|---|---|
+| `stat` shows every size that was fsynced | It showed an older one, even 0, while another process on its host first opened the file. That takes no fault: a script saw it in 11 of 1,084 calls, and in none of 1,359 without the other process | 2 | 9271 |
+| An append lands, or fails | One that a full thin array refused got `ENOSPC`, yet the file grew, and readers got zeros | 15 reads | 9264 |
+| A stale target is refused | One with no driver got in by a socket, having connected before its source first ran the disk. The rightful target and the source were then refused. A script shows it each time | 1 | 9201 |
+| A rightful target gets the image | Its open got `EBUSY`, because an earlier source with a dead descriptor lived on a host that had mounted again. The log said to run `atsfs resume` there, which listed no guest | 3 | 9206 |
+| With no daemon no call hangs, and a killed host mounts again (known) | With a mapped file, the mount outlived its daemon and keeper, and the next daemon hung until `umount -f` or the run's end | 3 | 9267, 9271 |
+| Locks exclude across hosts (known) | A shared byte of QEMU's was held beside a peer's exclusive lock | 61 | 9201, 9206, 9209 |
+
+Three more alarms were the checkers' own:
+
+- **92005: two hosts saved nothing for 125 s.** The load had ended. Each had a guest on a socket whose write waited on a full volume, as it may, and returned once the filler was deleted.
+  The history checker does not allow for that when `--fill` meets `--exports`, and was left as it is.
+- **9270: three files were missing.** They were looked for under the bare mount point of a host that was down, and were whole at the end.
+- **9262, 9263: a repair did not refuse a volume in use.** It had found nothing to mend. Later labs damage a record first, and each repair refused.
+
+### Held at 239d9af
+
+Each but for the table above. The counts leave out the history checker, which judged 118,603 reads, 148 fences and 341 migrations.
+
+| Promise | What was judged |
+|---|---|
+| Fsynced and closed data survives; no read shows another file's bytes; holes read as zeros | 61,139 reads and 2.3 million cells of busy guests, with small writes torn |
+| So does a write before `syncfs`, or one that was only answered | 5,600 calls of `syncfs`; 183 whole files, 65 of them after their writer had failed or everything had crashed |
+| A reader of a growing file gets no zeros and no false end | 93,042 reads, 85,625 of them at the end |
+| No block is in two files; the reserve is zeros | 4,638 blocks of maps and 9,862 of the reserve |
+| A fenced host's writes never land, and its handles fail | 86 drained keys; 13 late writes, up to 90 s old; 67 fenced handles |
+| One writer; a target reads all that its source wrote; a name lets in nobody else, and outlasts a restart | 1,453 leases; 253 migrations; 148 stale guests; 133 tries by a third host |
+| Appends land at the true end, whatever the program is called | 4,835 appends |
+| A backing image is written by nobody | 2,122 reads, and 40 refused writes |
+| A mapping lags by at most 2.5 s; a file that a peer has deleted cannot be read | 7,918 and 374 reads |
+| Takeovers keep both deadlines, and a dead host is reclaimed in time | 26 takeovers; 7 deaths, of which the slowest took 122 s with a window of 120 |
+| A stall, a reset or a failed path costs only time; others are not delayed | 1,116 errors, each with a cause; none when all hosts stalled for 90 s; the slowest bystander took 1.2 s |
+| `ENOSPC` means full | 9 fills to 99%, 8 of them the history checker's |
+| Names and attributes are durable and seen elsewhere; a race has one winner, also with `RENAME_NOREPLACE` | 1,479 lookups, 557 attributes and 1,668 races |
+| Other locks exclude, and data follows them | 4,168 locks |
+| Each call takes effect once across a restart | 31,655 steps, 418 of them across one |
+| A guest is resumed only if it may be; a fenced one cannot migrate; caps hold | 6 verdicts; 20 tries; 47 capped seconds |
+| Copies are whole; owners and modes hold; QEMU never gets its lock with an old size | 327 looks at copies; 1,260 calls; 381 starts |
+| `check` raises no false alarm; a crash needs no repair; a repair can be interrupted | 16 checks in use; 4 repairs |
+| A second mount under a live name, `format --force` and a repair refuse a volume in use | 7, 7 and 5 tries |
+
+### Not checked at 239d9af
+
+48 hosts, and many hosts that grow at once. A write that waits for space beside its file's fsync: no write waited long enough to be judged. And still kernel devices, timed fencing, real QEMU,
+libvirt and its hook; upgrades and mixed versions; `qualify`; a lost reservation, and a LUN that is cloned or rolled back; an export's owner; `--end-taken`; floods, bounds on memory, and hostile guests or arrays.
