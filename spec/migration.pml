@@ -62,7 +62,7 @@ active proctype Target() {
   :: owed = synced;
 again:
      if
-     :: has_view && was_live && GUARD(writable_handle_does_not_lag) ->
+     :: has_view && was_live && GUARD(reader_does_not_lag) ->
         d_step { from_journal = from_journal || in_journal };
         /* The slot shows that the tail has passed us, or that the writer has ended. */
         d_step { has_view = !source_has_ended && in_map == from_map }

@@ -68,11 +68,21 @@ inline lock(name, newcomer) {
   skip
 }
 
-/* Take the lease, then look for names. `ok` says that OLD may go. */
+/* Take the lease, then look for names, and wait for one that is locked. `ok` says that OLD may go. */
 inline hold_for_removal() {
   WHEN(HAS_ENDED(lease), lease = me);
-  STEP(ok = !HAS_ENDED(holder[Z]) && GUARD(rmdir_sees_locked_names));
-  STEP(ok = !ok && RESOLVES(Z) == NONE)
+  STEP(was_locked = holder[Z] != NOBODY);
+  STEP(ok = RESOLVES(Z) == NONE);
+  if
+  :: ok && was_locked && GUARD(rmdir_sees_locked_names) ->
+    if
+    :: WHEN(holder[Z] == NOBODY, skip)
+    :: WHEN(holder[Z] != NOBODY && HAS_ENDED(holder[Z]), holder[Z] = me); unlock(Z)
+    fi;
+    STEP(ok = RESOLVES(Z) == NONE)
+  :: else
+  fi;
+  was_locked = false
 }
 
 inline rename_over() {
@@ -101,10 +111,14 @@ inline remove() {
   STEP(lease = NOBODY)
 }
 
-/* Lock the name, then look at the lease. A dead holder may have replaced OLD and not said so. */
+/* Lock the name, then look at the lease. Wait for a remover with the name unlocked, since it may be
+ * waiting for that. A dead holder may have replaced OLD and not said so. */
 inline create() {
-  lock(Z, CHILD);
-  WHEN(HAS_ENDED(lease) || !GUARD(create_waits_for_rmdir), skip);
+  do
+  :: lock(Z, CHILD);
+     STEP(ok = HAS_ENDED(lease) || !GUARD(create_waits_for_rmdir));
+     if :: ok -> break :: else -> unlock(Z); WHEN(HAS_ENDED(lease), skip) fi
+  od;
   if
   :: GUARD(create_resolves_its_directory) -> STEP(ok = RESOLVES(X) == OLD)
   :: else -> STEP(ok = name_of[OLD] == X)
@@ -133,7 +147,7 @@ inline look_up() {
 
 active [HOSTS] proctype Host() {
   byte winner, first, seen;
-  bool ok;
+  bool ok, was_locked;
   if
   :: me == 0 -> rename_over()
   :: me == 1 -> if :: remove() :: look_up() fi

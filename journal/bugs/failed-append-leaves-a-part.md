@@ -18,4 +18,4 @@ sends anything. The kernel gives a longer one a short count.
 
 **Attacks.** On a full volume, a byte model found nothing foreign after ENOSPC. But an append that a thin array refuses also
 gets ENOSPC, and the file grows by zeros, which the next append then follows: at all three lengths that were tried, as before
-the fix.
+the fix. That is [fixed](refused-append-leaves-zeros.md).

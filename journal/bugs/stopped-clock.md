@@ -22,4 +22,4 @@ which has not been measured again.
 **Attacks.** With the superblock unreadable, holes and fsyncs were still answered, and 5,400 rounds of them met no error in
 55 restarts. Two attacks succeeded. A reader's view of a peer's file expires by the clock, so a paused host read zeros for
 data that was fsynced 5 s before. And one late reply to the vouching read held up other files' fsyncs and holes for over 40
-s.
+s. [Both](stopped-clock-keeps-a-view.md) are [fixed](late-voucher-stops-every-fsync.md).

@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint8_t unreadable_filler = 0xFF;
 constexpr Duration first_flush_patience = 15s;
+constexpr Duration patience_with_a_voucher = 20ms;
 
 }  // namespace
 
@@ -122,13 +123,19 @@ Task<Status> HostSession::confirmed() {
 Task<Status> HostSession::vouch_for(Moment asked) {
   const bool must_ask_the_array = !is_vouched_for(asked) && guard("memory_is_vouched_for");
   if (!must_ask_the_array) co_return ok();
-  auto only_one = co_await vouching_.acquire();
-  if (is_vouched_for(asked)) co_return ok();
+  for (Instant now; (now = runtime_.now()) < voucher_due_;) {
+    CO_TRY(co_await wait(vouched_, std::min(voucher_due_ - now, patience_with_a_voucher)));
+    if (is_vouched_for(asked)) co_return ok();
+  }
+  voucher_due_ = runtime_.now() + patience_with_a_voucher;
   reached("array_vouched_for_memory");
   SectorBytes any;
-  const Status status = co_await read(superblock_address, any, Lane::metadata);
-  if (!failed_with(status, Code::io)) co_return status;
-  co_return co_await read(superblock_copy_address, any, Lane::metadata);
+  Status status = co_await read(superblock_address, any, Lane::metadata);
+  if (failed_with(status, Code::io))
+    status = co_await read(superblock_copy_address, any, Lane::metadata);
+  voucher_due_ = Instant::min();
+  vouched_.notify_all();
+  co_return status;
 }
 
 Task<Status> HostSession::wait(Signal& signal, std::optional<Duration> limit) {
@@ -210,7 +217,7 @@ Task<Status> HostSession::zero(std::span<const Extent> extents, Lane lane) {
 }
 
 Task<Status> HostSession::unmap(std::span<const Extent> extents, Lane lane) {
-  return send(device_.unmap(extents, lane), lane);
+  return send(device_.unmap(extents, lane), lane, false);  // there may be nothing to send
 }
 
 void HostSession::recall_recovery(Duration age) {

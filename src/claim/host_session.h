@@ -77,8 +77,8 @@ class HostSession {
   };
   Moment moment() const { return {runtime_.now(), commands_sent_}; }
   // The device cannot refuse an answer from memory. So before any answer is given, this shows that
-  // no peer had our claims when the request was made. It costs a read, which serves all who wait,
-  // unless a command that was sent since then has succeeded.
+  // no peer had our claims when the request was made. It costs a read, unless a command that was
+  // sent since then has succeeded. Requests share such reads, but not one that is late.
   Task<Status> vouch_for(Moment asked);
   bool is_vouched_for(Moment asked) const {
     return asked.commands_sent < latest_success_ || asked.time <= claims_held_until_;
@@ -162,7 +162,7 @@ class HostSession {
   Instant confirmed_until_ = Instant::max();
   Instant claims_held_until_ = Instant::min();  // only where no command can show it
   uint64_t commands_sent_ = 0, latest_success_ = 0;
-  Semaphore vouching_{runtime_};
+  Instant voucher_due_ = Instant::min();
   std::atomic<Instant> may_answer_until_ = Instant::min();
   Unanswered recovery_steps_;
   uint32_t replays_ = 0, replay_flushes_ = 0;
@@ -170,7 +170,7 @@ class HostSession {
   bool quiescent_ = false;
   Gate in_flight_{runtime_};  // outside the control lane
   std::list<Signal*> waits_;
-  Signal never_{runtime_}, confirmation_{runtime_}, flushed_{runtime_};
+  Signal never_{runtime_}, confirmation_{runtime_}, flushed_{runtime_}, vouched_{runtime_};
   TaskGroup background_{runtime_};
 };
 

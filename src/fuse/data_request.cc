@@ -25,14 +25,12 @@ Task<Result<uint64_t>> read_into_cache(Filesystem& filesystem, const DataRequest
   const CachedPages::Reading reading = opening.file.pages->begin_read(id, request.range());
   Result<uint64_t> length = co_await opening.handle->read(request.offset, memory);
   auto ends_early = [&] {
-    return length && *length < request.bytes && request.offset + *length < node.saved.size &&
-           guard("cached_page_is_as_new_as_the_size");
+    return length && *length < request.bytes && request.offset + *length < node.saved.size;
   };
   std::optional<uint64_t> size_when_read;
   for (int reads = 1; ends_early() && size_when_read != node.saved.size && reads < most_reads;
        ++reads) {
     size_when_read = node.saved.size;
-    opening.handle->image().views().expire();
     memory.drop();
     length = co_await opening.handle->read(request.offset, memory);
   }

@@ -60,9 +60,6 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
   Image& image = handle.image();
   HostSession& session = image.context().session;
   const HostSession::Moment asked = session.moment();
-  const bool is_current =
-      handle.token().is_open_for_writing && guard("writable_handle_does_not_lag");
-  const Lag lag = is_current ? Lag::none : Lag::bounded;
   const User& user = handle.user();
   const uint64_t earlier_tickets = image.views().last_ticket();
   std::optional<Duration> deadline;
@@ -77,7 +74,7 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
       if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
       co_return result;
     }
-    CO_ASSIGN(auto view, co_await image.view(lag));
+    CO_ASSIGN(auto view, co_await image.view());
     if (!view) continue;
     // A view's failure may also come of a map block that has been reused.
     Result<uint64_t> result = co_await ask(*view->content, false);

@@ -104,10 +104,10 @@ void Image::remove_user(const User& user) {
   users_.remove(user);
 }
 
-Task<Result<std::optional<View>>> Image::view(Lag lag) {
+Task<Result<std::optional<View>>> Image::view() {
   CO_TRY(co_await session_.confirmed());
   CO_TRY(co_await lease_holder_.await_reading());
-  co_return co_await views_.get(lag);
+  co_return co_await views_.get();
 }
 
 Task<Status> Image::refresh() {

@@ -40,7 +40,7 @@ class Image : public std::enable_shared_from_this<Image> {
   void recall_shortcut(const User& user);
 
   // For a read that has no Pass. Nothing if it should ask for one again.
-  Task<Result<std::optional<View>>> view(Lag lag);
+  Task<Result<std::optional<View>>> view();
   Task<Result<Pass>> begin_change(User& user);
   Task<Status> set_access(User& user, Access access);
   Task<Status> publish();
@@ -52,7 +52,7 @@ class Image : public std::enable_shared_from_this<Image> {
   Finding finding() const { return lease_holder_.finding(); }
 
   // For locks. Afterwards other hosts see every change that has returned here, and the users that
-  // take turns no longer keep them from writing. Reads after Views::expire() see the same of them.
+  // take turns no longer keep them from writing.
   Task<Status> end_turn();
   // Holds for `user` whatever lease an earlier life has passed to this one.
   Task<Status> adopt(User& user);

@@ -5,7 +5,7 @@
 namespace atsfs {
 namespace {
 
-// A view has everything that was acknowledged before its loading began. The promise is 2 s.
+// So that what a view has gathered from a journal stays small. No promise rests on it.
 constexpr Duration view_life = 1500ms;
 
 bool has_same_writer(const LeaseRecord& then, const LeaseRecord& now) {
@@ -31,13 +31,8 @@ Views::Views(ImageContext& context, FileId id, LeaseHolder& lease_holder)
       lease_holder_(lease_holder),
       loading_(session_.runtime()) {}
 
-void Views::expire() {
-  if (guard("view_from_before_a_lock_is_not_kept")) expired_ = tickets_;
-  expires_ = {};
-}
-
 // A view with no writer needs no catching up: is_still_true() shows that none has come since.
-Task<Result<std::optional<View>>> Views::get(Lag lag) {
+Task<Result<std::optional<View>>> Views::get() {
   const Instant asked = session_.runtime().now();
   const uint64_t earlier_tickets = tickets_;
   auto is_of_this_state = [&] { return source_ && lease_holder_.moves() == moves_when_shown_; };
@@ -45,8 +40,8 @@ Task<Result<std::optional<View>>> Views::get(Lag lag) {
     return lease_holder_.is_viewed() && (asked >= expires_ || !is_of_this_state());
   };
   auto is_behind = [&] {
-    return lag == Lag::none && is_of_this_state() && source_->journal.is_open() &&
-           source_->read_since <= earlier_tickets;
+    return is_of_this_state() && source_->journal.is_open() &&
+           source_->read_since <= earlier_tickets && guard("reader_does_not_lag");
   };
   if (needs_loading() || is_behind()) {
     auto only_one = co_await loading_.acquire();
@@ -94,7 +89,7 @@ Task<Result<bool>> Views::load() {
     moves_when_shown_ = moves;
     expires_ = {};
   }
-  if (ticket > expired_) expires_ = std::max(expires_, began + view_life);
+  expires_ = std::max(expires_, began + view_life);
   co_return true;
 }
 

@@ -18,15 +18,13 @@ struct View {
   uint64_t ticket = 0;  // of its load
 };
 
-// How far a read may be behind what another host has acknowledged.
-enum class Lag { bounded, none };
-
 class Views {
  public:
   Views(ImageContext& context, FileId id, LeaseHolder& lease_holder);
 
+  // It has all that its writer had acknowledged before this call, whatever our clock has done.
   // Nothing if this host has had a lease meanwhile.
-  Task<Result<std::optional<View>>> get(Lag lag);
+  Task<Result<std::optional<View>>> get();
   // A view with a higher ticket has all that was acknowledged before this call.
   uint64_t last_ticket() const { return tickets_; }
   // If a writer has come or gone, the view may be behind. That is no matter to a read that began
@@ -35,8 +33,6 @@ class Views {
   Task<Result<bool>> is_still_true(const View& view, Writers writers);
   // Loads a view that has every close on another host (P10). False if a lease came between.
   Task<Result<bool>> refresh() { return load(); }
-  // Reads from now on need a view that was loaded from now on.
-  void expire();
 
  private:
   // The journal of the writer that had the file when the present view was loaded.
@@ -54,7 +50,7 @@ class Views {
   LeaseHolder& lease_holder_;
   std::shared_ptr<Source> source_;
   // Loads overlap, and each draws a ticket as it begins.
-  uint64_t tickets_ = 0, shown_ = 0, expired_ = 0;
+  uint64_t tickets_ = 0, shown_ = 0;
   uint64_t moves_when_shown_ = 0;
   Instant expires_;
   Semaphore loading_;  // one read does it for all

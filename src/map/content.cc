@@ -191,11 +191,11 @@ Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& s
   if (!guard("size_follows_the_data")) CO_TRY(co_await grow_to(end));
   const uint64_t turn = *growing_.insert(++growing_writes_).first;
   const Status written = co_await write_pieces(offset, from, starved);
-  // An earlier one that has not landed would show as zeros. One that has failed may have landed.
+  // An earlier one that has not landed would show as zeros.
   while (!starved && *growing_.begin() != turn) co_await grown_.wait();
   Status grown;
-  if (!starved) grown = co_await grow_to(end);
-  if (!grown) scrub_due_ = true;
+  if (written && !starved) grown = co_await grow_to(end);
+  if (!written || !grown) failed_end_ = std::max(failed_end_, end);
   growing_.erase(turn);
   grown_.notify_all();
   CO_TRY(written);
@@ -352,8 +352,9 @@ Task<Status> Content::publish() {
 
 Task<Status> Content::finish() {
   // Else the next tenure would scrub, and free it.
-  if (keeps_reservation_ && root().mapped_end > root().size_in_blocks()) (void)co_await scrub();
-  if (root().unclean && !scrub_due_) map_->amend_root().unclean = false;
+  const bool has_reserved = keeps_reservation_ && root().mapped_end > root().size_in_blocks();
+  if (has_reserved || failed_end_ > 0) (void)co_await scrub();
+  if (root().unclean && !scrub_due_ && failed_end_ == 0) map_->amend_root().unclean = false;
   touched_ = is_marked_as_changed_ = false;
   co_return co_await publish();
 }

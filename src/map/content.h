@@ -10,6 +10,8 @@
 // - Beyond the end of the file there are only zeros, unless `scrub_due_`, which forbids growing, or
 //   a write that has them locked is landing there. The size follows its data, and the data of every
 //   such write before it, so no reader on any host takes those zeros for the file's.
+// - A write that fails moves no size. What it may have left beyond the end is zeroed before any
+//   later request grows the file.
 // - A write of up to a MiB sends nothing until it has all its blocks.
 // - After finish(), nothing that was sent for this file is unflushed, on any path through here.
 #pragma once
@@ -71,7 +73,7 @@ class Content {
   Task<Status> reserve(uint64_t offset, uint64_t length, bool keep_size);
   Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
   Task<Status> truncate(uint64_t size);
-  // Zeroes whatever a crash may have left beyond the end of the file.
+  // Zeroes whatever a crash or a failed write may have left beyond the end of the file.
   Task<Status> scrub();
   Task<Status> discard_everything();
 
@@ -126,6 +128,7 @@ class Content {
   Semaphore touching_;
   std::set<uint64_t> growing_;  // the turns of the writes that are landing beyond the end
   uint64_t growing_writes_ = 0;
+  uint64_t failed_end_ = 0;  // the furthest of such a write that has failed since the last scrub
   Signal grown_;
   std::atomic<WallTime> written_at_;
   WallTime time_in_inode_;

@@ -72,11 +72,13 @@ Task<Status> Content::scrub_before_growing(uint64_t end) {
 }
 
 Task<Status> Content::scrub() {
-  if (!scrub_due_) co_return ok();
+  if (!scrub_due_ && failed_end_ == 0) co_return ok();
   reached("scrubbed_beyond_end");
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
   if (scrub_due_ && root().mapped_end > block_at(root().size)) CO_TRY(co_await clear_beyond_end());
   scrub_due_ = false;
+  CO_TRY(co_await zero_in_place(root().size, failed_end_, Locking::by_caller));
+  failed_end_ = 0;
   co_return ok();
 }
 

@@ -200,8 +200,7 @@ def test_a_guest_waits_for_no_page(make_scene):
     assert scene.shown() == ord("n")
 
 
-@pytest.mark.parametrize("without_guard",
-                         [None, "growth_drops_the_last_page", "cached_page_is_as_new_as_the_size"])
+@pytest.mark.parametrize("without_guard", [None, "growth_drops_the_last_page"])
 def test_growth_never_shows_zeros_or_an_early_end(make_scene, without_guard):
     scene = make_scene(without_guard, size=1)
     scene.program.do("import socket; near, far = socket.socketpair()")

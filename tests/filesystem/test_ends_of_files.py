@@ -57,6 +57,41 @@ def test_a_write_into_holes_that_fails_leaves_nothing(cast):
     assert peek(host.mount / "image", MiB - 5, 10) == bytes(10), "five of its bytes are in the file"
 
 
+def refuse_the_next_sector(lab):
+    sector = place_of_write(lab, PIECE) + PIECE // 512
+    return lab.san.fault("no-space", op=["write", "compare_and_write"], sectors=f"{sector}+1")
+
+
+@pytest.mark.parametrize("length", [10, 4096, MiB])
+def test_an_append_that_a_thin_array_refuses_leaves_no_zeros(cast, length):
+    lab = cast.lab(hosts=1)
+    log = lab.hosts[0].mount / "log"
+    writer = cast.holder(log, "os.O_RDWR | os.O_CREAT | os.O_APPEND").do(f"os.write(f, b'A' * {PIECE})")
+    full = refuse_the_next_sector(lab)
+    assert writer.ask(f"os.write(f, b'B' * {length})") == "ENOSPC"
+    lab.san.clear(full)
+    writer.do("os.close(f); f = os.open('log', os.O_RDWR | os.O_APPEND); os.write(f, b'C' * 10)")
+    assert log.read_bytes() == b"A" * PIECE + b"C" * 10
+
+
+@pytest.mark.parametrize("grower", ["the writer", "a peer"])
+def test_growth_shows_no_part_of_a_refused_write_and_keeps_a_reservation(cast, grower):
+    lab = cast.lab()
+    file = lab.hosts[0].mount / "file"
+    writer = cast.holder(file).do(f"os.write(f, b'A' * {PIECE}); fallocate(f, KEEP_SIZE, 0, 8 * MiB)")
+    full = refuse_the_next_sector(lab)
+    assert writer.ask("os.write(f, b'B' * MiB)") == "ENOSPC"  # its piece in the next block has landed
+    lab.san.clear(full)
+    assert file.stat().st_size == PIECE
+    if grower == "a peer":
+        writer.do("os.close(f)")
+        file = lab.hosts[1].mount / "file"
+        writer = cast.holder(file)
+    writer.do("os.ftruncate(f, 2 * MiB)")
+    assert file.read_bytes() == b"A" * PIECE + bytes(2 * MiB - PIECE)
+    assert allocated(file) == 8 * MiB
+
+
 def test_a_reservation_outlives_a_restart(cast):
     host, = cast.lab(hosts=1).hosts
     writer = cast.holder(host.mount / "file").do(SAVE.format("A"))

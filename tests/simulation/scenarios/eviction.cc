@@ -184,6 +184,24 @@ SCENARIO(answers_from_memory_cost_a_round_trip_and_wait_for_no_heartbeat) {
   stage.finish();
 }
 
+// A host of 0.2 answers from memory for a while after each heartbeat, and none may show its
+// version.
+SCENARIO(a_takeover_outwaits_the_memory_of_an_older_version) {
+  constexpr Duration its_memory = 1500ms;
+  SparseImage story(seed);
+  Stage& stage = story.stage;
+  Life& victim = stage.life(0);
+  stage.faults.set_clock_rate(stage.life(1), max_clock_rate);
+  stage.faults.later(200ms, [&] { stage.faults.jump_clock(stage.life(1), 1h, 0s); });
+  stage.faults.hinder(victim, {cut_off, {}, stage.window()});
+  stage.begin(stage.client(1).evict(victim));
+  stage.cluster.run_for(std::chrono::duration_cast<Duration>(its_memory * max_clock_rate));
+  require(!victim.fate.recovered.has_come(), "P10", "its files passed on while it could answer");
+  stage.cluster.run_for(3s);
+  require(victim.fate.recovered.has_come(), "progress", "the takeover waited for too long");
+  stage.finish();
+}
+
 // A dead host can answer nothing, and its next life or a long silence proves that.
 SCENARIO(a_takeover_with_proof_of_silence_does_not_wait) {
   enum class Proof { restart, restart_during_an_eviction, long_silence };

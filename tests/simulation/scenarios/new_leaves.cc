@@ -29,6 +29,27 @@ SCENARIO(a_new_leaf_or_map_block_costs_no_round_trip) {
   stage.finish();
 }
 
+SCENARIO(a_write_past_the_end_takes_two_round_trips) {
+  constexpr Duration round_trip = 10ms;
+  ClusterOptions options = small_cluster(seed, 1);
+  options.array.service_delay = {round_trip, round_trip};
+  options.mount.pool_blocks = 8;
+  Stage stage(options);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  for (uint64_t block : {in_a_leaf, in_next_leaf, in_next_group, in_last_stretch}) {
+    for (uint64_t offset : {block * block_bytes, block * block_bytes + page_bytes}) {
+      stage.cluster.run_for(stage.window());
+      const Duration began = stage.cluster.world().elapsed();
+      stage.must(image.write(offset, page_bytes));
+      const Duration took = stage.cluster.world().elapsed() - began;
+      require(took < round_trip * 5 / 2, "progress", "a write at the end, {}, took {}", offset,
+              format_duration(took));
+    }
+  }
+  stage.finish();
+}
+
 // A leaf that the root names and the disk lacks would be an error that no fault explains.
 SCENARIO(a_crash_anywhere_in_writing_new_leaves_damages_nothing) {
   for (Manner manner : all_manners) {
