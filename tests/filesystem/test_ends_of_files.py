@@ -40,6 +40,19 @@ def test_a_peer_reads_no_zeros_after_a_truncate(cast):
         assert 0 not in reader.ask("os.pread(f, MiB, 0)"), "it read contents that the file never had"
 
 
+def test_a_peers_read_that_a_truncate_overtakes_has_no_zeros(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "file").do(f"os.write(f, b'A' * {PIECE}); os.fsync(f)")
+    reader = cast.holder(peer.mount / "file", "os.O_RDONLY")
+    stall = lab.san.fault("stall", host=peer.name, op="read", sectors=f"{place_of_write(lab, PIECE)}+1")
+    reader.begin("answer = os.pread(f, MiB, 0)")
+    lab.san.wait_until_held()
+    writer.do("os.ftruncate(f, 100); os.fsync(f)")
+    lab.san.clear(stall)
+    assert 0 not in reader.answer(), "it read contents that the file never had"
+
+
 def test_an_append_that_fails_leaves_nothing(cast):
     host, = cast.lab(hosts=1, size="4G").hosts
     writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND")
@@ -115,7 +128,7 @@ def test_a_reservation_outlives_a_restart_and_a_close(cast):
 @pytest.mark.parametrize("guard, test, says", [
     ("size_follows_the_data", partial(test_a_reader_sees_no_zeros_where_an_append_is_landing, readers_host=0),
      "a zero that nobody wrote"),
-    ("truncate_outdates_views", test_a_peer_reads_no_zeros_after_a_truncate, "the file never had"),
+    ("truncate_outdates_views", test_a_peers_read_that_a_truncate_overtakes_has_no_zeros, "the file never had"),
     ("write_is_placed_first", test_a_write_into_holes_that_fails_leaves_nothing, "five of its bytes"),
 ], ids=["append", "truncate", "full"])
 def test_without_its_guard_the_end_is_wrong(cast, monkeypatch, guard, test, says):
