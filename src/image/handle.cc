@@ -271,7 +271,8 @@ Task<Status> Handle::check_source(bool is_for_writing) {
   if (stale->is_mounted) {
     co_return fail(Code::superseded,
                    "no guest can migrate to this image while one that remembers an older disk may "
-                   "live on {}. Run 'atsfs resume' there, and end those that it refuses",
+                   "live on {}. Run 'atsfs resume' there, and end the processes that 'atsfs "
+                   "status' still lists",
                    host);
   }
   co_return fail(
