@@ -83,6 +83,24 @@ def test_a_guest_that_cannot_be_resumed_cannot_be_migrated(cast, way, locking):
     assert peek(there, MiB) == b"B"
 
 
+def test_a_refused_target_is_told_where_to_find_the_guest_of_a_dead_mount(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    here, there = images(lab)
+    left_over = writing(cast.qemu(blockdev(here)))
+    host.kill()
+    lab.atsfs("evict", peer.mount, host.name)
+    host.start()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    assert cast.target(blockdev(there)).status() == "ended"
+    assert "'atsfs status' still lists" in peer.log_text()
+    status = lab.atsfs("status", host.mount, check=False)
+    assert f"cannot use this volume: {left_over.process.pid}" in status.stdout + status.stderr
+
+    left_over.kill()
+    wait_until(lambda: cast.target(blockdev(there)).status() == "inmigrate", "a target to start", 120)
+
+
 @with_and_without_locks
 def test_nothing_migrates_to_an_image_until_its_refused_guest_has_ended(cast, locking):
     lab = cast.lab(hosts=3)

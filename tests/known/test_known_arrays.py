@@ -4,8 +4,10 @@ import contextlib
 import shutil
 import subprocess
 import time
+from urllib.parse import urlsplit
 
 import pytest
+import relay
 from cast import outcome, place_of_write
 
 from known_issues import expect, known_issue
@@ -22,6 +24,12 @@ SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
 def join_by(lab, url):
     lab.hosts.append(Host("h0", url, lab.directory / "h0"))
     return lab.hosts[-1].start()
+
+
+def join_by_relay(cast, lab):
+    port = urlsplit(lab.url).port
+    way = cast.enter_context(contextlib.closing(relay.Relay(port)))
+    return join_by(lab, lab.url.replace(f":{port}/", f":{way.port}/")), way
 
 
 @pytest.mark.compute
@@ -63,6 +71,41 @@ def test_a_rollback_to_just_after_the_last_heartbeat_is_noticed(cast):
         snapshot.rename(lun)
         lab.san.start()
         expect(outcome(guest, "answer = os.pread(f, 1, 0)", seconds=20) != b"A", "it read what it had overwritten")
+
+
+@known_issue("guest data has no checksum")
+def test_a_bit_that_is_flipped_on_the_way_is_not_returned_without_digests(cast, monkeypatch):
+    class Flipping(relay.Connection):
+        def _answer(self):
+            with contextlib.suppress(OSError):
+                while data := self.server.recv(1 << 16):
+                    self.client.sendall(data.replace(b"flip me", b"glip me"))
+
+    monkeypatch.setattr(relay, "Connection", Flipping)
+    lab = cast.lab(hosts=0)
+    guest = cast.holder(join_by_relay(cast, lab)[0].mount / "image")
+    guest.do("os.write(f, b'flip me'.ljust(4096)); os.fsync(f)")
+    expect(outcome(guest, "answer = os.pread(f, 7, 0)") != b"glip me", "it read the flipped bit")
+
+
+@known_issue("a login that is never answered is waited for, whatever is left of the stale window")
+def test_logins_that_are_swallowed_for_most_of_the_stale_window_cost_only_time(cast, monkeypatch):
+    """The second login begins after 5 s and is waited for until 25, as by default the fifth is from 105 to 125."""
+    class Swallowing(relay.Connection):
+        def __init__(self, client, server):
+            self.client, self.server = client, server
+
+    lab = cast.lab(hosts=0, stale_window="20s")
+    host, way = join_by_relay(cast, lab)
+    lab.add_host(name="peer")
+    guest = cast.holder(host.mount / "image").do(SAVE.format("A"))
+    with monkeypatch.context() as outage:
+        outage.setattr(relay, "Connection", Swallowing)
+        for connection in list(way.connections):
+            connection.hang_up_on_host()
+        guest.begin(SAVE.format("B"))
+        time.sleep(10)
+    expect(guest.has_answered(60) and guest.answer() is None, "the guest failed, though the way was sound in time")
 
 
 @known_issue("a page that cannot be written to one copy stops the whole journal")

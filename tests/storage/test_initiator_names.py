@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
+from cast import comes_true
 from relay import Relay
 
 from known_issues import expect, known_issue
@@ -121,6 +122,28 @@ def test_a_restart_needs_no_write_to_the_local_disk(make_lab):
         (host.mount / "file").write_text("served")
     finally:
         subprocess.run(["umount", "--lazy", bindings], check=True)
+
+
+@known_issue("each daemon reads and syncs the bindings before a session writes")
+def test_nor_does_it_wait_for_a_local_disk_that_hangs(make_lab):
+    disk = make_lab(hosts=1)  # a volume whose array stalls stands in for it
+    lab = make_lab(hosts=1, format_options=NAMED, mount_options=NAMED)
+    (host,) = lab.hosts
+    wait_until(lambda: host.state()["paths"][0]["sessions"] == 4, "every session")
+    bindings = Path("/var/lib/atsfs/names", lock_of(host).name)
+    host.stop()
+    copy = shutil.copyfile(bindings, disk.hosts[0].mount / "bindings")
+    subprocess.run(["mount", "--bind", copy, bindings], check=True)
+    stall = disk.san.fault("stall")
+    try:
+        host.start(wait=False)
+        is_back = comes_true(host.is_mounted, 10)
+    finally:
+        disk.san.clear(stall)
+        subprocess.run(["umount", "--lazy", bindings], check=True)
+    host.wait_until_mounted()
+    host.stop()
+    expect(is_back, "the daemon waited for the local disk")
 
 
 def test_commands_of_one_name_register_one_at_a_time(make_lab):
