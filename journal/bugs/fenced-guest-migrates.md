@@ -31,4 +31,5 @@ that the guest has not written on its host. Such an open reads the slots, for up
 **Attacks.** Twelve cases with QEMU: a kill, a fence or a stop, with the target started before or after the newer guest. Ten
 held; after a stop, a target that starts before anybody else holds the image let the stale guest in. So did a guest with no
 locks that had only read its disk. And a host that had crashed and come back was still listed at its later orderly stop,
-which failed a restore, a commit and a migration with no locks of guests that had left it.
+which failed a restore, a commit and a migration with no locks of guests that had left it. See [the
+first](early-target-of-a-stopped-host.md), [the second](stale-guest-that-only-read.md) and [the third](host-never-struck-off.md).

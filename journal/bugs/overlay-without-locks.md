@@ -19,8 +19,10 @@ has made read-only from one that a switchover has.
 of 798fa8f. `test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk` is expected to fail.
 
 **Cost.** Two compare-and-writes for each such open, also when QEMU only probes its own disk at its start. An ISO or a
-cloud-init image cannot be rewritten in place under a running guest, just as with locks.
+cloud-init image cannot be rewritten in place under a running guest, just as with locks. Nor can another host
+delete or replace one: it gets `EBUSY`, where 798fa8f let it, and left the guest with `ESTALE`. That is kept, since a reader lease
+cannot tell an ISO from a backing image.
 
 **Attacks.** Linked clones with a shared ISO on three hosts outlasted a restart, a resume, a host's death, four migrations
 and a restore. But a target with `-drive` locked its own disk if a backup was reading it as it started, and its source's
-first write then failed. And another host can no longer delete or replace an ISO that such a guest has open.
+first write then failed ([fixed](target-locks-its-source-out.md)). And another host can no longer delete or replace an ISO that such a guest has open.

@@ -18,4 +18,4 @@ guest that may be stranded](fenced-guest-migrates.md).
 **Attacks.** A rightful paused guest, whose lease listed a crashed host, was migrated after a restart, a killed daemon, a
 resume and a resize, and twice in a row. It was served in all seven cases. But the new stamps differ from those of 798fa8f
 above a write count of 4,094: a guest that came from such a host, and had been paused and resumed during the copying, was
-refused.
+refused ([fixed](stamps-differ-between-versions.md)).

@@ -4,7 +4,7 @@ By someone who wrote none of it. No seed or workload was changed. One wait is lo
 
 | Test | Verdict |
 |---|---|
-| `test_host_fails_during_a_handoff` | Weaker than it need be. The old test was right: it restored a guest after a host's death with no operator's step, and the fix now demands one. That is a recorded cost. But the step runs in all 24 cases with a kill, and in one run without it only one failed: a target on the mount that had claimed the image. It should not run for a socket, where the documents promise that none is needed. |
+| `test_host_fails_during_a_handoff` | Weaker than it need be. The old test was right: it restored a guest after a host's death with no operator's step, and the fix now demands one. That is a recorded cost. But the step runs in all 24 cases with a kill, and in one run without it only one failed: a target on the mount that had claimed the image. It should not run for a socket, where the documents promise that none is needed. (It now runs only on the mount, if the dead host may have held the image and another has since.) |
 | `test_the_daemon_looks_into_no_caller` | Accepted. The daemon's own threads are held to what they were. Its children may read `exe` and nothing else. No caller there is a guest, so the reading of a command line is not traced. |
 | `test_a_running_daemon_lets_nothing_go_on_on_an_older_clone[reused]` | Accepted, and stricter: the daemon must now notice the clone and end, as in the other cases. |
 | `test_a_migration_outlasts_slow_flushes` | Accepted. It waits 30 s for 5, but its bug leaves the guest paused for good, and it still fails on the programs of 798fa8f. Nothing bounds the delay more closely. |

@@ -11,6 +11,7 @@
 #include "daemon/readings.h"
 #include "daemon/resume.h"
 #include "machine/mount_table.h"
+#include "machine/process.h"
 #include "machine/stopped_guests.h"
 #include "volume/attach.h"
 
@@ -185,21 +186,33 @@ Task<> Daemon::try_until_done(std::function<Status()> attempt) {
 bool Daemon::announce_stopped_guests() {
   std::vector<FileId> files;
   std::set<Process> guests;
+  std::map<FileId, Tenure> unleased;
   for (const StoppedDisk& disk : stopped_disks()) {
     if (!disk.is_guests) continue;
     files.push_back(disk.file);
     guests.insert(disk.process);
+    if (disk.unleased_since) unleased.emplace(disk.file, *disk.unleased_since);
   }
   if (mount_) list_stopped_guests(*mount_, guests);
-  return !volume()->announce_stopped_guests(files) || !files.empty();
+  std::erase_if(volume()->stranded_guests(), [this](const Token& token) {
+    return !is_alive(token.process) || is_exported_to(token.process);
+  });
+  for (const Token& token : volume()->stranded_guests()) files.push_back(token.file);
+  const bool is_announced = volume()->announce_stopped_guests(files);
+  volume()->tend_stranded_guests(std::move(unleased));
+  return !is_announced || !files.empty();
 }
 
 // A guest that has lost a lease is stopped before the next life begins, so a life that has found
-// none need not look again.
+// none need not look again, until it strands one itself.
 Task<> Daemon::watch_stopped_guests() {
   for (Incarnation without_any; !stopping_;) {
     const Incarnation life = volume()->incarnation();
-    if (life != without_any && !announce_stopped_guests()) without_any = life;
+    if (life == without_any && volume()->stranded_guests().empty()) {
+      volume()->tend_stranded_guests();
+    } else {
+      without_any = announce_stopped_guests() ? Incarnation{} : life;
+    }
     co_await stop_requested_.wait_for(gap_between_attempts);
   }
 }
@@ -212,6 +225,7 @@ Task<Status> Daemon::stay_joined() {
   };
   auto begin_anew = [this] {
     save_lives(saved_state_.records(RecordKind::lives), {}, volume()->incarnation());
+    if (mount_ && !stopping_) announce_stopped_guests();
   };
   Status status = co_await rejoiner_.stay_joined(end_its_locks, begin_anew);
   if (!status) request_stop("cannot rejoin");

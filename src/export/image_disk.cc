@@ -68,6 +68,11 @@ bool needs_a_new_tenure(const Status& noted) {
   return !noted && !failed_with(noted, Code::fenced) && guard("new_tenure_stands_in_for_a_note");
 }
 
+// Until the feature is on, the other end of a migration may be an older daemon.
+Stamps stamps_of(const Volume& volume) {
+  return volume.features().has(Feature::stale_guests) ? Stamps::with_counted_pauses : Stamps::older;
+}
+
 }  // namespace
 
 ImageDisk::ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& unexported)
@@ -287,7 +292,8 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
     CO_TRY(co_await reads.join());
   }
   if (record_.fails_requests()) co_return fail(Code::superseded, "{}", record_.refusal);
-  CO_TRY(image.begin_run(notes_.migration(record_.arrival, rings, image.write_mark())));
+  CO_TRY(image.begin_run(
+      notes_.migration(record_.arrival, rings, image.write_mark(), stamps_of(hold_->volume()))));
   ExportRecord holding = record_;
   holding.token = image.token();
   holding.enter(serving);
@@ -310,7 +316,7 @@ Task<Disk::Stop> ImageDisk::pause() {
     Status flushed = co_await sync();
     if (!flushed) co_return std::nullopt;
   }
-  co_return stamp_of_pause(hold_->handle().write_mark().count);
+  co_return stamp_of_pause(hold_->handle().write_mark().count, stamps_of(hold_->volume()));
 }
 
 // If the guest no longer holds the image, the last daemon died in here, and we do the rest.
@@ -328,7 +334,7 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   }
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
-  co_return stamp_of_hand_over(mark.count);
+  co_return stamp_of_hand_over(mark.count, stamps_of(*host_.volume()));
 }
 
 // QEMU waits for us meanwhile, so the target does not begin its own wait for the lease.

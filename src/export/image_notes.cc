@@ -45,14 +45,15 @@ Task<Status> ImageNotes::read(Volume& volume) {
   co_return ok();
 }
 
-Migration ImageNotes::migration(const Arrival& arrival, RingMark rings, WriteMark mark) const {
+Migration ImageNotes::migration(const Arrival& arrival, RingMark rings, WriteMark mark,
+                                Stamps stamps) const {
   if (!may_be_a_target(rings)) return {};
   return {.source = arrival.holder,
           .has_run_on = ran_on_ != arrival.ran_on,
           .is_handed_over = ran_on_ == handed_over_at(mark),
-          .is_another_stop = rings.stamp != stamp_of_hand_over(mark.count),
+          .is_another_stop = rings.stamp != stamp_of_hand_over(mark.count, stamps),
           // Such a stamp alone may be that of a guest which is restored beside a copy of its disk.
-          .is_stranded = arrival.has_stranded_guests &&
+          .is_stranded = arrival.has_stranded_guests && stamps != Stamps::older &&
                          is_of_another_pause(rings.stamp, mark.count) &&
                          guard("paused_guest_does_not_escape_a_fence")};
 }

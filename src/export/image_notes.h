@@ -31,7 +31,7 @@ class ImageNotes {
   // These three go by what was last read.
   bool says_write_through() const { return says_write_through_; }
   Arrival arrival(Tenure holder) const { return {ran_on_, holder}; }
-  Migration migration(const Arrival& arrival, RingMark rings, WriteMark mark) const;
+  Migration migration(const Arrival& arrival, RingMark rings, WriteMark mark, Stamps stamps) const;
 
   Task<Status> note_write_through(std::shared_ptr<Volume> volume, bool on);
   Task<Status> note_running_on(Volume& volume);

@@ -336,14 +336,16 @@ Task<Status> unlock_for_guest(Opening& opening) {
 }
 
 // QEMU also opens its own disk to read: before it wants to write, while it waits for a migration,
-// and after one. A target can tell its source's backing file by the source's lease.
+// and after one. A target can tell its source's backing file by the source's lease, and its own
+// disk, which a backup may be reading, by its name.
 bool may_be_a_backing_file(const Opening& opening) {
   const Handle& handle = *opening.handle;
   const bool is_like_the_last = std::ranges::all_of(
       openings_of_its_process(opening),
       [&](const Opening* other) { return other == &opening || other->is_locked_for_its_guest(); });
   return is_like_the_last && !handle.is_held_for(Access::exclusive) &&
-         (opening.program() == Program::guest || handle.is_held_for(Access::shared));
+         (opening.program() == Program::guest ||
+          (handle.is_held_for(Access::shared) && !handle.is_being_handed_here()));
 }
 
 Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool wait) {

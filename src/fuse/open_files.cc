@@ -354,9 +354,14 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
         if (resumed && refusal && refusal->is_final()) give_up_on(*resumed);
         if (resumed) resumed->file.changed.notify_all();
       };
-      disks.push_back({.process = opening.handle->token().process,
+      const Token& token = opening.handle->token();
+      std::optional<Tenure> unleased_since;
+      if (token.is_open_for_writing && !token.needs_writer() && !token.has_given_it_up())
+        unleased_since = std::max({token.seen, token.rival.tenure, token.opened_during});
+      disks.push_back({.process = token.process,
                        .file = id,
                        .is_guests = is_guests(opening),
+                       .unleased_since = unleased_since,
                        .attach = attach,
                        .settle = std::bind_front(settle, opening.node()),
                        .conclude = conclude});

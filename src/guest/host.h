@@ -50,6 +50,8 @@ struct StoppedDisk {
   FileId file;
   bool is_guests = true;     // else an ordinary program has it open, or it is a guest's log
   bool is_suspended = true;  // else it only stands in the way of its guest's other disks
+  // For a disk that its guest may write, but had no lease on: the last hold that it knows of.
+  std::optional<Tenure> unleased_since;
   // Readies it for a resume in `volume`, without waiting.
   std::function<Result<Handle*>(std::shared_ptr<Volume> volume)> attach;
   std::function<Task<>()> settle;  // once it is awake, and before its guest goes on; may be empty

@@ -291,8 +291,19 @@ bool Handle::is_held_for(Access access) const {
          find_other_reader(lease, context.registry, context.session.self());
 }
 
+bool Handle::is_being_handed_here() const {
+  const LeaseRecord& lease = image_->lease_holder().basis();
+  const ImageContext& context = image_->context();
+  return lease.successor == context.session.self() && has_successor(lease, context.registry);
+}
+
 void Handle::strand() {
-  if (!is_suspended() && token().needs_writer()) image_->lease_holder().note_stranded_guest();
+  ImageContext& context = image_->context();
+  if (is_suspended() || !token().needs_writer() || !context.session.has(Feature::stale_guests))
+    return;
+  context.stranded.push_back(token());
+  context.heartbeat.bulletin().stopped_on |= bit_of_file(id());
+  image_->lease_holder().note_stranded_guest();
 }
 
 Status Handle::reopen(const Handle& earlier) {

@@ -105,6 +105,7 @@ class Handle {
   Task<Status> check_source(bool is_for_writing);
   // Just after an open: some host has a lease of that kind, and has not ended.
   bool is_held_for(Access access) const;
+  bool is_being_handed_here() const;  // likewise: a handoff names this host
   // Its guest loses it, and lives on.
   void strand();
   // The guest has opened its disk again, and is no wiser than it was through `earlier`.

@@ -127,7 +127,12 @@ Tenure Image::writers_tenure() const {
   const Lease& lease = lease_holder_.lease();
   if (!lease_holder_.is_viewed()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
   const LeaseRecord& seen = lease_holder_.basis();
-  if (seen.is_abandoned) return seen.last_held_in;  // as it was before the sweep
+  const bool is_stranded = std::ranges::any_of(seen.stranded, [&](Hold hold) {
+    return hold.host == seen.last_holder &&
+           !seen.carried_on.is_anothers(seen.last_held_in, hold.tenure);
+  });
+  // As it was before the sweep, or before its host's daemon was stopped under its guest.
+  if (seen.is_abandoned || is_stranded) return seen.last_held_in;
   return seen.writer && !seen.background ? seen.tenure : Tenure{};
 }
 

@@ -158,6 +158,16 @@ Task<Status> Images::record_roots() {
   co_return co_await group.join();
 }
 
+Task<Status> Images::strike_off_ended_guests() {
+  std::vector<std::shared_ptr<Image>> due;
+  for (const auto& [file, image] : images_) {
+    const Lease& lease = image->lease_holder().lease();
+    if (lease.is_held() && lease.lists_an_ended_guest()) due.push_back(image);
+  }
+  for (const auto& image : due) (void)co_await image->lease_holder().strike_off_ended_guests();
+  co_return context_.session.alive();
+}
+
 Task<Status> Images::close() {
   context_.closing = true;
   const auto images = images_;

@@ -411,6 +411,18 @@ Task<Status> LeaseHolder::forget_stranded_guests() {
   co_return co_await lease_.forget_stranded_guests();
 }
 
+Task<Status> LeaseHolder::list_stranded_guest(Tenure known) {
+  auto step = co_await steps_.acquire();
+  if (context_.closing) co_return ok();
+  co_return co_await lease_.list_stranded_guest(known);
+}
+
+Task<Status> LeaseHolder::strike_off_ended_guests() {
+  auto step = co_await steps_.acquire();
+  if (context_.closing || !lease_.is_held()) co_return ok();
+  co_return co_await lease_.strike_off_ended_guests();
+}
+
 Task<Status> LeaseHolder::reload_lease() {
   auto step = co_await steps_.acquire();
   co_return state_ == writing ? co_await lease_.reload() : ok();

@@ -69,6 +69,8 @@ class LeaseHolder {
   Task<Status> note_sharing();
   void note_stranded_guest() { lease_.note_stranded_guest(); }
   Task<Status> forget_stranded_guests();
+  Task<Status> list_stranded_guest(Tenure known);
+  Task<Status> strike_off_ended_guests();  // if the lease is held
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();
   // The journal's tail must not pass this file's records until its lease says that it has a root.

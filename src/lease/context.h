@@ -6,6 +6,7 @@
 #include "layout/file.h"
 #include "lease/handoff_notices.h"
 #include "lease/tidy_queue.h"
+#include "lease/token.h"
 
 namespace atsfs {
 
@@ -18,7 +19,8 @@ struct LeaseContext {
   HostTag host;  // known once it has joined
   // Those from which nothing but restarts have led to this one. A name for one of them is ours.
   std::vector<Incarnation> earlier_lives;
-  bool closing = false;  // no lease may be taken
+  std::vector<Token> stranded;  // of guests that this life has itself taken a file from
+  bool closing = false;         // no lease may be taken
 
   const Geometry& geometry() const { return session.geometry(); }
   Duration deadline(Duration wait) const { return heartbeat.healthy_time() + wait; }

@@ -75,10 +75,7 @@ Task<Status> Lease::adopt() {
 // that were read after the record.
 Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
   CO_TRY(co_await claim_.load());
-  LeaseRecord shortened = record();
-  forget_ended_guests(shortened, file_, context_.registry, context_.geometry());
-  const bool would_forget = shortened.stranded != claim_->stranded;
-  if (purpose != Purpose::read && (would_forget || !is_all_zeros(claim_->readers))) {
+  if (purpose != Purpose::read && (lists_an_ended_guest() || !is_all_zeros(claim_->readers))) {
     CO_TRY(co_await context_.registry.refresh());
   }
   for (Incarnation host : {claim_->writer, claim_->successor}) {
@@ -215,7 +212,9 @@ Task<Status> Lease::withdraw(Standing keep, Also also) {
 
 Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root) {
   ATSFS_ASSERT(standing_.writer);
-  return withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
+  // Or the next holder would strike this host off on its old word.
+  if (strands_a_guest_) CO_TRY(co_await context_.heartbeat.announce());
+  co_return co_await withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
     const Incarnation self = session_.self();
     if (next.awaits_release) keep_for_successor(next, successor_wait);
     if (strands_a_guest_ && session_.has(Feature::stale_guests)) strand_guest(next);
@@ -395,6 +394,33 @@ Task<Status> Lease::forget_stranded_guests() {
   co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
     if (!is_generation(next, file_) || !next.has_stranded_guests()) return Decision::leave;
     next.stranded = {};
+    return Decision::write;
+  });
+}
+
+Task<Status> Lease::list_stranded_guest(Tenure known) {
+  co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_)) return Decision::leave;
+    const auto before = next.stranded;
+    strand_guest(next, {host_tag(), known});
+    return next.stranded == before ? Decision::leave : Decision::write;
+  });
+}
+
+bool Lease::lists_an_ended_guest() const {
+  if (!claim_->has_stranded_guests()) return false;
+  LeaseRecord shortened = record();
+  forget_ended_guests(shortened, file_, context_.registry, context_.geometry());
+  return shortened.stranded != claim_->stranded;
+}
+
+Task<Status> Lease::strike_off_ended_guests() {
+  const uint64_t judged = claim_.version();
+  CO_TRY(co_await context_.registry.refresh());
+  co_return co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || claim_.version() != judged || !lists_an_ended_guest())
+      return Decision::leave;
+    forget_ended_guests(next, file_, context_.registry, context_.geometry());
     return Decision::write;
   });
 }

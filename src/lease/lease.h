@@ -64,6 +64,11 @@ class Lease {
   // Needs no lease. A guest that waits for a resume is refused, as after a reader lease.
   Task<Status> note_sharing();
   Task<Status> forget_stranded_guests();  // needs no lease
+  // Nor does this. For a guest here that had none, and knows of no hold after `known`.
+  Task<Status> list_stranded_guest(Tenure known);
+  // By our copies of the record and the slots.
+  bool lists_an_ended_guest() const;
+  Task<Status> strike_off_ended_guests();
   Task<Status> reload() { return claim_.load(); }
   Task<Result<bool>> has_other_readers();
 

@@ -21,18 +21,19 @@ std::optional<StrandedGuest> ask_slots(HostTag host, FileId file, const Registry
 }  // namespace
 
 void strand_guest(LeaseRecord& lease) {
+  strand_guest(lease, {lease.last_holder, lease.last_held_in});
+}
+
+void strand_guest(LeaseRecord& lease, Hold hold) {
   // A host's earliest guest is its stalest.
-  if (std::ranges::count(lease.stranded, lease.last_holder, &Hold::host) > 0) return;
-  *std::ranges::min_element(lease.stranded, {}, &Hold::tenure) = {lease.last_holder,
-                                                                  lease.last_held_in};
+  if (std::ranges::count(lease.stranded, hold.host, &Hold::host) > 0) return;
+  *std::ranges::min_element(lease.stranded, {}, &Hold::tenure) = hold;
 }
 
 void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
                          const Geometry& geometry) {
   for (Hold& hold : lease.stranded) {
-    // The last holder may be in the middle of leaving, and its slot not say so yet.
-    if (hold == Hold{} || hold.host == lease.last_holder) continue;
-    if (!ask_slots(hold.host, file, registry, geometry)) hold = {};
+    if (hold != Hold{} && !ask_slots(hold.host, file, registry, geometry)) hold = {};
   }
 }
 

@@ -4,7 +4,9 @@
 //
 // Invariants:
 // - A host is listed by the very write that ends its hold, so before anybody else changes the file.
-// - It is struck off only on its own word, or the operator's, or for want of room.
+// - It is struck off only on its own word, or the operator's, or for want of room. Any claim does
+//   that, and so does a holder, since that word is lost when its host goes away again.
+// - A host that lists itself has already said in its slot that it has such a guest.
 #pragma once
 
 #include <optional>
@@ -23,6 +25,7 @@ struct StrandedGuest {
 constexpr uint32_t bit_of_file(FileId file) { return 1u << file.index.value % 32; }
 
 void strand_guest(LeaseRecord& lease);  // the last holder's
+void strand_guest(LeaseRecord& lease, Hold hold);
 // For these two, the slots must have been read after the record.
 void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
                          const Geometry& geometry);

@@ -28,17 +28,18 @@ void write_mark(const GuestMemory& memory, const RingSetup& setup, vring_used& u
 
 }  // namespace
 
-RingStamp stamp_of_hand_over(uint32_t write_count) {
-  return RingStamp(write_count % stamps_of_a_kind + 1);
+RingStamp stamp_of_hand_over(uint32_t write_count, Stamps stamps) {
+  return RingStamp(write_count % (stamps_of_a_kind * (stamps == Stamps::older ? 2 : 1)) + 1);
 }
 
-RingStamp stamp_of_pause(uint32_t write_count) {
-  return RingStamp(uint16_t(stamp_of_hand_over(write_count)) + stamps_of_a_kind);
+RingStamp stamp_of_pause(uint32_t write_count, Stamps stamps) {
+  if (stamps == Stamps::older) return RingStamp::paused;
+  return RingStamp(uint16_t(stamp_of_hand_over(write_count, stamps)) + stamps_of_a_kind);
 }
 
 bool is_of_another_pause(RingStamp stamp, uint32_t write_count) {
   return uint16_t(stamp) > stamps_of_a_kind && stamp != RingStamp::paused &&
-         stamp != stamp_of_pause(write_count);
+         stamp != stamp_of_pause(write_count, Stamps::with_counted_pauses);
 }
 
 RingMark read_mark(const GuestMemory& memory, const RingSetup& setup) {

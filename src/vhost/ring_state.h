@@ -28,8 +28,10 @@ enum class RingStamp : uint16_t {
   none = 0,
   paused = (1 << 13) - 1,  // by an older daemon, at any count
 };
-RingStamp stamp_of_hand_over(uint32_t write_count);
-RingStamp stamp_of_pause(uint32_t write_count);
+// Those of older daemons have no count for a pause, and so twice as many for a hand-over.
+enum class Stamps { older, with_counted_pauses };
+RingStamp stamp_of_hand_over(uint32_t write_count, Stamps stamps);
+RingStamp stamp_of_pause(uint32_t write_count, Stamps stamps);
 bool is_of_another_pause(RingStamp stamp, uint32_t write_count);
 
 struct RingMark {

@@ -54,6 +54,7 @@ struct Volume::Parts {
   }
   Task<> watch_superblock(std::function<void(VolumeOutline)> save_outline);
   Task<Status> give_everything_back();
+  Task<> tend_stranded_guests(std::map<FileId, Tenure> unleased);
 
   HostSession session;
   Membership membership;
@@ -72,6 +73,8 @@ struct Volume::Parts {
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
   Signal never{session.runtime()};
+  std::set<FileId> listed_as_stranded;  // once is enough, and leaves the operator the last word
+  bool is_tending = false;
 };
 
 // A token of another history may name any file. It is never woken, so its Image is never used.
@@ -407,6 +410,26 @@ bool Volume::announce_stopped_guests(std::span<const FileId> files) {
   for (FileId file : files) bulletin.stopped_on |= bit_of_file(file);
   if (before & ~bulletin.stopped_on) parts_->heartbeat.announce_soon();
   return true;
+}
+
+std::vector<Token>& Volume::stranded_guests() { return parts_->context.stranded; }
+
+Task<> Volume::Parts::tend_stranded_guests(std::map<FileId, Tenure> unleased) {
+  for (const auto& [file, known] : unleased) {
+    if (listed_as_stranded.contains(file) || file.index.value >= context.geometry().files) continue;
+    if (context.closing) break;
+    const std::shared_ptr<Image> image = images.get(file);
+    const Status listed = co_await image->lease_holder().list_stranded_guest(known);
+    if (listed) listed_as_stranded.insert(file);
+  }
+  (void)co_await images.strike_off_ended_guests();
+  is_tending = false;
+}
+
+void Volume::tend_stranded_guests(std::map<FileId, Tenure> unleased) {
+  if (is_fenced() || parts_->context.closing || !parts_->session.has(Feature::stale_guests)) return;
+  if (!std::exchange(parts_->is_tending, true))
+    parts_->session.background().spawn(parts_->tend_stranded_guests(std::move(unleased)));
 }
 
 Task<Status> Volume::forget_stranded_guests(FileId file) {

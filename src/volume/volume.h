@@ -174,6 +174,11 @@ class Volume {
   Task<Status> cancel_handoff(FileId file, std::string host);
   // See lease/stranded_guests.h. False if this volume does not record them yet.
   bool announce_stopped_guests(std::span<const FileId> files);
+  // The guests that this life has itself taken a file from. The caller drops those that have ended.
+  std::vector<Token>& stranded_guests();
+  // In the background: lists this host in the leases of the `unleased` files, each with the last
+  // hold that its guest knows of, and strikes off the ended guests in those that it holds.
+  void tend_stranded_guests(std::map<FileId, Tenure> unleased = {});
   Task<Status> forget_stranded_guests(FileId file);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);

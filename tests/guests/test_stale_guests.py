@@ -134,6 +134,74 @@ def test_while_a_guests_host_is_away_only_a_holder_can_migrate(cast, locking, en
     assert cast.target(blockdev(there, locking=locking)).status() == "inmigrate"
 
 
+def is_listed_as_stranded(lab):
+    """Whether the lease of the image lists any host."""
+    (lease,) = lab.json("inspect", lab.url, "lease", "/disk")["records"]
+    return bool(lease["fields"]["stranded"])
+
+
+@pytest.mark.parametrize("restarted", ["at home", "elsewhere"])
+def test_a_host_that_came_back_may_go_away_again(cast, restarted):
+    lab = cast.lab(stale_window="3s")
+    (crashed, peer), (here, there) = lab.hosts, images(lab)
+    lost = writing(cast.qemu(drive(here)))
+    crashed.kill()
+    lost.kill()
+    lab.atsfs("evict", peer.mount, "h0")
+    if restarted == "at home":
+        crashed.start()
+        guest = migrated(cast, lab, writing(cast.qemu(drive(here))), drive(there), there)
+    else:
+        guest = writing(cast.qemu(drive(there)))
+        assert is_listed_as_stranded(lab)
+        crashed.start()
+    wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
+    crashed.stop()
+    guest.quit()
+    wait_until_free(lab, there)
+    assert cast.target(blockdev(there)).status() == "inmigrate"
+
+
+@with_and_without_locks
+def test_a_stopped_hosts_guest_cannot_be_migrated_to_a_target_that_started_early(cast, locking):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    stale = writing(cast.qemu(blockdev(here, locking=locking)))
+    lab.hosts[0].stop()
+    target = cast.target(blockdev(third, locking=locking))
+    writing(cast.qemu(blockdev(there, locking=locking)), "B").quit()
+    if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 10):
+        target.writes("C", MiB)
+    assert peek(third, MiB) == b"B"
+
+
+def test_nor_can_a_guest_that_had_only_read_its_disk(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    stale = cast.qemu(blockdev(here, locking="off"))
+    assert stale.reads("\0", MiB)
+    fence(lab, lab.hosts[0])
+    writing(cast.qemu(blockdev(there, locking="off")), "B").quit()
+    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
+    assert cast.target(blockdev(there, locking="off")).status() == "ended"
+    stale.kill()
+    assert cast.target(blockdev(there, locking="off")).status() == "inmigrate"
+
+
+def test_a_target_does_not_lock_its_own_disk_although_a_backup_reads_it(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = cast.qemu(drive(here, locking="off"))
+    assert source.reads("\0", 0)
+    name_successor(lab, there)
+    backup = cast.holder(here, "os.O_RDONLY").do("set_lock(f, fcntl.F_RDLCK, QEMU_FORBIDS_WRITERS)")
+    target = cast.target(drive(there, locking="off"))
+    backup.do("os.close(f)")
+    assert writing(source).migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    assert target.reads("A", MiB) and target.writes("B", MiB)
+
+
 @with_and_without_locks
 def test_a_guest_that_is_resumed_during_its_migration_can_write_at_the_target(cast, locking):
     lab = cast.lab()

@@ -1,0 +1,23 @@
+# A host that had come back from a crash failed restores at its next maintenance
+
+Broken: that a rightful guest needs no new step. Fixed for images that are held. Found by a tester.
+
+**How it showed.** A host crashed, came back, and was later evacuated and shut down in order. Guests that had left it could then
+not be restored, commit a snapshot, or migrate with no locks.
+
+**Cause.** [The list of stranded guests](fenced-guest-migrates.md) was shortened only by a claim, and never of the last holder.
+Once the host had left, no slot spoke for it.
+
+**Fix.** Each second a daemon looks at the leases that it holds, to write or to read, and strikes off the hosts whose slots say that
+they have no such guest. The last holder is no exception any more: a host that gives up a lease under a living guest first says
+so in its slot. So a guest that has outlived `atsfs unexport --force` now counts as stopped, for that life of the daemon.
+
+What remains: an image that nobody holds while the host is back. Believing the slot that it left would mend that, but an old
+slot can outlast that of a later life which crashed, and would then let a stale guest in.
+
+**Test.** `test_a_host_that_came_back_may_go_away_again`. Without the fix the host stays listed.
+`test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held` is expected to fail.
+
+**Cost.** A read of the slots and a compare-and-write for each such lease, once. A heartbeat before a release under a living guest.
+
+**Attacks.** None yet.
