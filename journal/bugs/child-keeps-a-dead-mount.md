@@ -27,3 +27,4 @@ mount, and only detaches it.
 healthy mount can be aborted: a daemon that found the directory free, and then waited for its LUN, takes 3 s of silence
 from a mount made meanwhile for death. It did so beside a paused daemon and between two daemons, but not beside a
 stalled array.
+See [the later fix](waiting-mount-aborts-a-healthy-one.md).

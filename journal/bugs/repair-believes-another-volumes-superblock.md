@@ -20,3 +20,4 @@ another shape zeroes the old tables.
 **Attacks.** It refused after each of three changes of shape. It can still be fooled if the earlier volume's superblocks
 were wiped before the format, so that its tables stayed: data counts as nobody's, and a few records in free blocks are
 then a majority. Such a repair changed up to 6 MiB of an image.
+See [the later fix](repair-believes-tables-that-outlived-a-wipe.md).

@@ -15,8 +15,9 @@ and uses another window. The first, if it was only stalled, puts its window back
 without a stall. Without the fix data is lost and checks fail.
 
 **Cost.** One more sector is written, and is not restored after a kill. The window is read twice without `--force`. A
-run after one that was killed waits 10 or 20 s.
+run after one that was killed waits 10 s.
 
 **Attacks.** In 22 pairs, with the first stalled for up to 25 s, no window was spoilt. But the tag's sector is lost if
 the first stalls before it has read its window and wakes under the second's reservation: it gives up, and the second
 writes zeros there. And once, after a stall of 21 s, the second called the LUN unfit.
+See [the later fix](stalled-qualify-loses-its-tags-sector.md).

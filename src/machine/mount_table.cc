@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/mount.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -92,8 +94,15 @@ MountRow row_holding(const std::vector<MountRow>& rows, const fs::path& path) {
   return best;
 }
 
-// Of a mount for which nobody listens. Silence means death only if we could have reached a
-// listener.
+bool refuses_callers(const fs::path& path) {
+  const FileDescriptor caller(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.native().copy(address.sun_path, sizeof address.sun_path - 1);
+  return connect(caller.number(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
+         errno == ECONNREFUSED;
+}
+
+// Silence means death only if neither a daemon nor a keeper listens for the mount after it.
 bool is_served(const MountEntry& mount) {
   std::packaged_task<bool()> ask([path = mount.mountpoint] {
     struct statvfs unused;
@@ -102,7 +111,7 @@ bool is_served(const MountEntry& mount) {
   std::future<bool> answer = ask.get_future();
   std::thread(std::move(ask)).detach();
   if (answer.wait_for(longest_answer) == std::future_status::ready) return answer.get();
-  return access(mount.keeper_socket().c_str(), W_OK) != 0;
+  return !refuses_callers(mount.keeper_socket());
 }
 
 }  // namespace

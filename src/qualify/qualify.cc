@@ -69,7 +69,7 @@ Task<Status> remove_trial_keys(Trial& trial) {
   co_return fail(Code::io, "cannot remove the test's keys; clear them with sg_persist");
 }
 
-Task<Result<Occupancy>> occupancy_by_keys(Trial& trial) {
+Task<Result<Occupancy>> occupancy_by_keys(Trial& trial, bool& has_watched) {
   auto keys = co_await trial.judge->keys();
   if (failed_with(keys, Code::unsupported)) co_return Occupancy::free;
   CO_TRY(keys);
@@ -78,6 +78,7 @@ Task<Result<Occupancy>> occupancy_by_keys(Trial& trial) {
   if (!std::ranges::all_of(*keys, is_trial_key)) co_return Occupancy::holds_volume;
   if (!trial.options.force) co_return Occupancy::abandoned_trial;
   CO_TRY(co_await require_no_running_trial(trial));
+  has_watched = true;
   CO_TRY(co_await remove_trial_keys(trial));
   co_return Occupancy::free;
 }
@@ -154,7 +155,8 @@ Task<Status> identify(Trial& trial) {
 // Learns what the LUN is and who uses it.
 Task<Result<Tag>> survey(Trial& trial, Report& report) {
   CO_TRY(co_await identify(trial));
-  CO_ASSIGN(Occupancy by_keys, co_await occupancy_by_keys(trial));
+  bool has_watched = false;
+  CO_ASSIGN(Occupancy by_keys, co_await occupancy_by_keys(trial, has_watched));
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
   report.description = trial.lun.description;
   report.model = trial.lun.model;
@@ -181,7 +183,8 @@ Task<Result<Tag>> survey(Trial& trial, Report& report) {
   } else if (tag.was_taken() && !trial.options.force) {
     report.occupancy = Occupancy::abandoned_trial;
   } else if (tag.was_taken()) {
-    CO_TRY(co_await require_no_running_trial(trial));
+    // One that woke with its tag and without its keys would blame the array.
+    if (!has_watched) CO_TRY(co_await require_no_running_trial(trial));
   } else if (!trial.options.force) {
     CO_ASSIGN(const Bytes window, co_await trial.judge->read(trial.window));
     if (!(is_all_zeros(head) && is_all_zeros(tail) && is_all_zeros(window) && tag.was_blank())) {
@@ -205,6 +208,7 @@ Task<Result<Bytes>> begin(Trial& trial, Tag& tag) {
   co_return co_await trial.judge->read(trial.window);
 }
 
+// The tag may be there although the array has not said so.
 Task<Status> undo_beginning(Trial& trial, const Tag& tag) {
   if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
   const std::optional<bool> is_ours = co_await tag.is_seen_by(trial, *trial.judge);
@@ -224,13 +228,7 @@ Task<Status> require_still_free(Trial& trial) {
   co_return fail(Code::busy, "somebody else has begun to use the LUN, so the test has stopped");
 }
 
-Task<Status> restore(Trial& trial, const Tag& tag, const Bytes& content) {
-  if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
-  Status keys = trial.options.reservations ? co_await remove_trial_keys(trial) : ok();
-  CO_ASSIGN(const Bytes first_sector, co_await trial.judge->read({{0}, 1}));
-  if (first_sector != trial.first_sector) {
-    co_return fail(Code::busy, "somebody else has written to the LUN, so nothing was put back");
-  }
+Task<Status> restore_window(Trial& trial, const Bytes& content) {
   // Giving a thin array its space back is a courtesy, so it is checked and not trusted.
   if (is_all_zeros(content)) {
     for (const auto& list : plan_unmapping({&trial.window, 1}, trial.traits)) {
@@ -239,10 +237,29 @@ Task<Status> restore(Trial& trial, const Tag& tag, const Bytes& content) {
   }
   CO_ASSIGN(Bytes found, co_await trial.judge->read(trial.window));
   if (found != content) CO_TRY(co_await trial.judge->write(trial.window.first, content));
+  co_return ok();
+}
+
+// `content` is empty if the window was never read, and so never written.
+Task<Status> try_to_restore(Trial& trial, const Tag& tag, const Bytes& content) {
+  if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
+  Status keys = trial.options.reservations ? co_await remove_trial_keys(trial) : ok();
+  CO_ASSIGN(const Bytes first_sector, co_await trial.judge->read({{0}, 1}));
+  if (first_sector != trial.first_sector) {
+    co_return fail(Code::busy, "somebody else has written to the LUN, so nothing was put back");
+  }
+  if (!content.empty()) CO_TRY(co_await restore_window(trial, content));
   const Status untagged = co_await tag.take_off(trial);
   CO_TRY(scsi::to_status(co_await trial.judge->send(scsi::synchronize_cache()), "flush"));
   CO_TRY(untagged);
   co_return failed_with(keys, Code::unsupported) ? ok() : keys;
+}
+
+// A trial that has taken this one for dead may reserve the LUN in the midst of that, but once.
+Task<Status> restore(Trial& trial, const Tag& tag, const Bytes& content) {
+  const Status restored = co_await within_limit(trial, try_to_restore(trial, tag, content));
+  if (restored || failed_with(restored, Code::busy)) co_return restored;
+  co_return co_await within_limit(trial, try_to_restore(trial, tag, content));
 }
 
 Task<Finding> run_check(Trial& trial, const Check& check) {
@@ -316,7 +333,11 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
   Bytes content;
   if (!obstacle) {
     Result<Bytes> begun = co_await within_limit(trial, begin(trial, tag));
-    if (!begun) (void)co_await within_limit(trial, undo_beginning(trial, tag));
+    if (!begun && tag.was_set()) {
+      (void)co_await restore(trial, tag, content);
+    } else if (!begun) {
+      (void)co_await within_limit(trial, undo_beginning(trial, tag));
+    }
     CO_ASSIGN(content, std::move(begun));
   }
   Status is_free = ok();
@@ -335,15 +356,18 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
     }
   }
   if (!obstacle) {
-    Status restored = co_await within_limit(trial, restore(trial, tag, content));
-    // A trial that has taken this one for dead may reserve the LUN in the midst of that, but once.
-    if (!restored && !failed_with(restored, Code::busy)) {
-      restored = co_await within_limit(trial, restore(trial, tag, content));
-    }
+    const Status restored = co_await restore(trial, tag, content);
     if (failed_with(is_free, Code::busy)) co_return fail(is_free.error());
     if (failed_with(restored, Code::busy)) co_return fail(restored.error());  // no finding holds
     if (!restored)
       report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});
+    const auto failed = std::ranges::find(report.findings, Verdict::failed, &Finding::verdict);
+    if (tag.was_taken() && failed != report.findings.end()) {
+      co_return fail(Code::busy,
+                     "the check \"{}\" has failed, but the qualification whose place this one took "
+                     "may have woken and disturbed it; see that it has ended, and try again",
+                     failed->check);
+    }
   }
   if (trial.preemption_drains && report.verdict() == Verdict::passed) {
     report.drains_on = trial.lun.fingerprint();

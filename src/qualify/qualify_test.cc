@@ -362,7 +362,8 @@ Task<Status> qualify_as(DeviceRig& rig, std::string name, Options options) {
 // The second begins at some command of the first, which may stall there for longer than is watched.
 TEST(Qualify, TwoAtOncePutTheDataBackAndBlameNoArray) {
   for (bool reservations : {true, false}) {
-    for (Duration stall : {1ms, 60'000ms}) {
+    for (Duration stall : {1ms, 10'100ms, 11'000ms, 15'000ms, 21'000ms, 25'000ms, 60'000ms}) {
+      const bool may_wake_in_the_midst = stall > 1ms && stall < 60s;
       for (uint64_t moment = 8;; moment = moment * 3 / 2) {
         SCOPED_TRACE(fmt::format("{} {} {}", reservations, format_duration(stall), moment));
         DeviceRig rig({.bytes = 16 * MiB});
@@ -383,7 +384,11 @@ TEST(Qualify, TwoAtOncePutTheDataBackAndBlameNoArray) {
         rig.world.run_until([&] { return commands >= moment || one.running() == 0; }, 10min);
         other.spawn(qualify_as(rig, "second", options));
         const Status early = rig.world.run(one.join()), late = rig.world.run(other.join());
-        EXPECT_TRUE(early || late);
+        if (may_wake_in_the_midst && !early && !late) {  // each has stopped the other
+          EXPECT_TRUE(rig.world.run(qualify_as(rig, "third", options)));
+        } else {
+          EXPECT_TRUE(early || late);
+        }
         Bytes found(data.size());
         rig.array.peek(first, found);
         EXPECT_TRUE(found == data);
@@ -391,6 +396,37 @@ TEST(Qualify, TwoAtOncePutTheDataBackAndBlameNoArray) {
       }
     }
   }
+}
+
+TEST(Qualify, OneThatWakesUnderAnothersReservationPutsItsTagsSectorBack) {
+  DeviceRig rig({.bytes = 16 * MiB});
+  const uint64_t middle = 8 * MiB / sector_bytes;
+  rig.array.poke({middle - 1}, Bytes(sector_bytes, 7));
+  std::function<void()> wake;
+  bool has_stalled = false, has_keys = false;
+  rig.array.intercept([&](const san::CommandView& command) {
+    const bool is_first = command.nexus.initiator.starts_with("iqn:first");
+    std::array<uint8_t, sector_bytes> tag;
+    rig.array.peek({middle - 1}, tag);
+    if (is_first && tag[0] != 7 && !std::exchange(has_stalled, true)) {
+      wake = [&, id = command.id] { rig.array.release(id); };
+      return san::Treatment{san::Effect::hold_in_fabric};
+    }
+    has_keys |= command.operation == san::Operation::reserve_out;
+    if (wake && has_keys && command.operation == san::Operation::compare_and_write) {
+      rig.world.schedule(0s, std::exchange(wake, nullptr));
+    }
+    return san::Treatment{};
+  });
+  const Options options{.essentials_only = true, .force = true};
+  TaskGroup one(rig.world), other(rig.world);
+  one.spawn(qualify_as(rig, "first", options));
+  rig.world.run_until([&] { return has_stalled; }, 1min);
+  other.spawn(qualify_as(rig, "second", options));
+  EXPECT_FALSE(rig.world.run(one.join()));
+  std::ignore = rig.world.run(other.join());
+  EXPECT_FALSE(wake);
+  EXPECT_EQ(rig.on_medium(middle - 1), 7);
 }
 
 TEST(Qualify, TakesItsTagOffIfItCannotBegin) {

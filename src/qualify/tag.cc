@@ -68,15 +68,18 @@ Task<Status> Tag::set(Trial& trial) {
   scsi::put_number(ours_, words.size() + 1, 8, trial.runtime.random());
   // Neither answer is believed, since the array has yet to be tested.
   Initiator& judge = *trial.judge;
-  (void)co_await judge.compare_and_write(address(trial), found_, ours_, false);
+  const auto swapped = co_await judge.compare_and_write(address(trial), found_, ours_, false);
+  was_set_ = swapped.value_or(false);
   CO_ASSIGN(SectorBytes now, co_await read_sector(judge, address(trial)));
   if (now == found_) {
     const Bytes bytes(ours_.begin(), ours_.end());
-    (void)co_await judge.write(address(trial), bytes);
+    const Status written = co_await judge.write(address(trial), bytes);
+    was_set_ = written.has_value();
     CO_ASSIGN(now, co_await read_sector(judge, address(trial)));
   }
   if (now == found_) ours_ = found_;
   if (now != ours_) co_return another_is_running();
+  was_set_ = true;
   co_return ok();
 }
 
@@ -86,8 +89,15 @@ Task<std::optional<bool>> Tag::is_seen_by(Trial& trial, Initiator& initiator) co
   co_return *now == ours_;
 }
 
-// Only the first trial knows what the sector held.
+// Only the first trial knows what the sector held, and it may put that back at any moment.
 Task<Status> Tag::take_off(Trial& trial) const {
+  if (was_taken()) {
+    const SectorBytes zeros{};
+    const auto swapped =
+        co_await trial.judge->compare_and_write(address(trial), ours_, zeros, false);
+    CO_ASSIGN(const SectorBytes left, co_await read_sector(*trial.judge, address(trial)));
+    if (swapped.value_or(false) && left != ours_) co_return ok();
+  }
   CO_ASSIGN(const SectorBytes now, co_await read_sector(*trial.judge, address(trial)));
   if (now == ours_ || !was_taken()) {
     const Bytes old = was_taken() ? Bytes(sector_bytes) : Bytes(found_.begin(), found_.end());

@@ -3,8 +3,7 @@
 //
 // - The window's content is read after the tag is set, and put back before the tag is taken off.
 // - A trial that takes the place of a silent one uses the other of two windows. So one that was
-// only
-//   stalled still puts the right content back.
+//   only stalled still puts the right content back.
 #pragma once
 
 #include "qualify/trial.h"
@@ -20,6 +19,7 @@ class Tag {
   bool was_taken() const;  // by another trial, when it was read
   bool was_blank() const { return is_all_zeros(found_); }
   bool has_the_other_window() const;
+  bool was_set() const { return was_set_; }  // although another trial may have replaced it since
 
   // Code::busy if another trial came first. A LUN that takes no write needs no tag.
   Task<Status> set(Trial& trial);
@@ -29,6 +29,7 @@ class Tag {
 
  private:
   SectorBytes found_{}, ours_{};
+  bool was_set_ = false;
 };
 
 // Code::busy if the keys or the windows change within some seconds, as a running trial's do.

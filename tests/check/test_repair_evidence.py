@@ -5,6 +5,7 @@ import os
 import pytest
 from test_open_repair_issues import stranger_on
 
+from known_issues import expect, known_issue
 from mounted import MiB
 
 COPY = 2048
@@ -37,6 +38,27 @@ def test_the_superblock_of_another_volume_is_not_believed(make_lab, wiped, shape
     overwrite(lab, 0, right)
     lab.atsfs("check", lab.url, "--repair", "--yes")
     assert (host.start().mount / "image").read_text() == "data"
+
+
+def refuses_tables_that_outlived_a_format(make_lab, wiped):
+    lab = make_lab(hosts=0, size="1G", stale_window="3s")
+    older = superblock_of(lab)
+    overwrite(lab, 0, bytes(2 * MiB))
+    lab.atsfs("format", lab.url, "--force", "--skip-qualify", "--stale-window", "3s", "--max-hosts", "2",
+              "--journal-size", "4M", "--max-files", "64")
+    overwrite(lab, 0, older.ljust(wiped, b"\0"))
+    overwrite(lab, COPY, bytes(512))
+    refused = lab.atsfs("check", lab.url, "--repair", "--yes", check=False)
+    return refused.returncode != 0 and "nothing was changed" in refused.stderr
+
+
+def test_nor_is_one_whose_tables_have_outlived_a_format(make_lab):
+    assert refuses_tables_that_outlived_a_format(make_lab, wiped=512)
+
+
+@known_issue("with no slot left, nothing says which of two volumes' tables are the later")
+def test_nor_is_it_if_the_slots_are_lost_too(make_lab):
+    expect(refuses_tables_that_outlived_a_format(make_lab, wiped=MiB), "the repair goes by the earlier volume")
 
 
 def test_the_start_of_another_volume_is_mended_by_the_right_superblock(make_lab):

@@ -176,6 +176,24 @@ def test_a_new_daemon_ends_a_mount_that_only_a_stuck_process_holds(cast):
     assert guest.answer() in LOST
 
 
+def test_a_mount_that_has_waited_spares_a_silent_one_that_came_meanwhile(cast):
+    lab = cast.lab(hosts=0)
+    host, late = (Host(name, lab.url, lab.directory / name) for name in ("h0", "late"))
+    lab.hosts += [late, host]
+    late.mount, trace = host.mount, lab.directory / "trace"
+    host.directory.mkdir()
+    late.program = write_script(lab.directory / "atsfs", f"""exec strace -o {trace} -P {late.run_directory}/lock \\
+        -e trace=openat -e inject=openat:signal=STOP:when=1 {host.program} "$@" """)
+    late.start(wait=False)
+    wait_until(lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text(), "it to find the directory free")
+    guest = cast.holder(host.start().mount / "image").do(SAVE)
+    host.pause()
+    os.killpg(late.pid, signal.SIGCONT)
+    comes_true(lambda: not late.is_running(), 30)
+    host.resume()
+    assert outcome(guest, SAVE, seconds=60) is None and "already mounted" in late.log_text()
+
+
 @pytest.mark.alone  # another test's mount would take the device number
 def test_a_daemon_that_is_slow_to_stop_leaves_the_next_mount_alone(cast):
     first, second = cast.lab(hosts=1), cast.lab(hosts=0)

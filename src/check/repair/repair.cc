@@ -94,17 +94,40 @@ Task<Result<Registry>> require_silence(const Reader& reader) {
   co_return registry;
 }
 
-// Whether most of the records in its tables are its own, as `format` leaves them.
-Task<Result<bool>> is_borne_out(const Reader& reader, const Geometry& geometry) {
+struct Census {
+  uint64_t own = 0, foreign = 0;
+};
+
+Task<Result<Census>> count_records(const Reader& reader, const Geometry& geometry, Extent extent) {
   uint64_t own = 0, foreign = 0;
   Reader::SectorVisitor count = [&](Sector address, std::span<const uint8_t> bytes) {
     Envelope envelope;
     Decoder{bytes}(envelope);
     if (envelope.address == address) ++(envelope.volume_id == geometry.volume_id ? own : foreign);
   };
+  CO_TRY(co_await reader.scan(extent, count));
+  co_return Census{own, foreign};
+}
+
+// Whether most of the records in its tables are its own, as `format` leaves them.
+Task<Result<bool>> is_borne_out(const Reader& reader, const Geometry& geometry) {
   const Sector end = first_sector(geometry.first_data_block);
-  CO_TRY(co_await reader.scan({geometry.region_table, end - geometry.region_table}, count));
-  co_return own > foreign;
+  const Extent tables{geometry.region_table, end - geometry.region_table};
+  CO_ASSIGN(const Census census, co_await count_records(reader, geometry, tables));
+  co_return census.own > census.foreign;
+}
+
+// An earlier volume's tables may survive in free blocks, but every format rewrites the slots.
+Task<Status> require_no_later_format(const Reader& reader) {
+  const Extent slots{{any_slot_table}, most_slots};
+  CO_ASSIGN(const Census census, co_await count_records(reader, reader.geometry(), slots));
+  if (census.own > 0 || census.foreign == 0) co_return ok();
+  co_return fail(
+      Code::damaged,
+      "the host slots on this LUN are all of another volume than its superblock; nothing "
+      "was changed. Restore the right superblock to sector 0. Only if this one is surely "
+      "right, zero the {} sectors from sector {}",
+      most_slots, any_slot_table);
 }
 
 // By a superblock from the wrong backup, every record that is intact would count as damaged.
@@ -117,6 +140,7 @@ Task<Status> require_own_superblock(const Reader& reader) {
                    "0, or zero that sector if the copy in sector {} is intact",
                    superblock_copy_address);
   }
+  CO_TRY(co_await require_no_later_format(reader));
   SectorBytes bytes;
   CO_TRY(co_await read_sectors(reader.device(), superblock_copy_address, bytes));
   const auto copy = decode_superblock(bytes, superblock_copy_address, Features{UINT32_MAX});
