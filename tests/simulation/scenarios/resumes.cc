@@ -506,7 +506,7 @@ SCENARIO(a_cache_that_is_switched_on_in_silence_takes_no_write_with_it) {
 }
 
 // The unmount gives the lease up again before the request for it has returned.
-SCENARIO(a_reader_that_got_its_lease_during_an_unmount_carries_on) {
+void get_a_lease_during_an_unmount(uint64_t seed, bool is_written_first) {
   Story story(seed);
   CheckedFile& base = story.create(1, "base");
   const Sector lease = story.cluster.geometry().lease(base.id().index);
@@ -524,11 +524,20 @@ SCENARIO(a_reader_that_got_its_lease_during_an_unmount_carries_on) {
       });
   story.begin(guest.attach(story.client(0), in_root("base"), Access::shared));
   story.wait_until([&] { return !story.tripwire.is_armed(); }, "it asks for the lease");
+  if (is_written_first) {
+    CheckedFile& again = story.open(1, "base");
+    story.must(again.write(0, page_bytes));
+    story.close(again);
+  }
   story.must(story.life(0).unmount());
   require(guest.disks() == 2, "progress", "the reader did not get its lease");
   story.mount(0);
   story.require_resumed(guest);
   story.end();
+}
+
+SCENARIO(a_reader_that_got_its_lease_during_an_unmount_carries_on) {
+  for (bool is_written_first : {false, true}) get_a_lease_during_an_unmount(seed, is_written_first);
 }
 
 }  // namespace
