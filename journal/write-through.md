@@ -19,7 +19,7 @@ If it is not there, or if a flush has failed or a deferred error has come, the c
 
 - **The flushes of an fsync, a checkpoint and a replay.** They cover what a failed command, a dead host or an older version has left in the cache. Most find nothing to do, and could go in a round for speed. A failed one still fences.
 - **The look at `ioerr_cnt`,** only around a change without FUA. WRITE SAME has no such bit, and on a kernel device nothing else shows a login between it and its flush. False news costs a read.
-- **The witnesses.** An old run directory still has records of guests that have moved on. But it can no longer undo a write, so with no witness at all it is believed.
+- **The witnesses.** An old run directory still has records of guests that have moved on. It can no longer undo a write, but it can [hide a rollback](bugs/old-directory-hides-a-rollback.md), so with no witness it is still not believed.
 - **The name `unflushed`,** for the file with the restart record. The saved state has a new version, so an older daemon's file is dropped with its exports, and none of its guests goes on.
 - **The order in which a joiner tries slots,** which no longer protects anything. Tests rest on it.
 - **The Spin models,** which allow more than the code now does.
@@ -62,7 +62,7 @@ The simulated array has two new faults: `drop_cache()`, which tells nobody, and 
 - At a guest's new write: the two `test_a_kill_while_resending_*`.
 - At the restart record: `a_damaged_copy_is_not_sent`, `nothing_is_adopted_once_a_write_may_be_lost`, `test_no_flush_vouches_for_a_write_whose_copy_is_lost`, and the nemesis's damage. Seeds make the same draws.
 - `a_recoverer_that_cannot_flush_yields_only_after_its_resend` counts two writes and not three, and `..._although_its_log_is_full` has no log to fill.
-- `test_old_run_directory.py` waits for two heartbeats, since writes no longer date the directory. Without a guard it now misses the warning, where it read old bytes. With no witness the directory must be believed.
+- `test_old_run_directory.py` waits for two heartbeats, since writes no longer date the directory. Without a guard it now misses the warning, where it read old bytes.
 - `test_a_lost_cache_is_noticed_without_its_notice` goes red without `changes_carry_fua`. A unit test has `kernel_logins_are_noticed`.
 - `RemovedPath.TheSameNexusInheritsItsKey` also checks which key is left, and `ACacheThatIsSwitchedOnAsAPathComesUpIsFlushed` that the cache is known. Neither went red without its guard any more.
 
@@ -70,12 +70,13 @@ The simulated array has two new faults: `drop_cache()`, which tells nobody, and 
 
 | With | |
 |---|---|
-| the log and the resend | `lost_writes_are_resent`, `reads_wait_for_resent_writes`, `claim_flushes_plain_write`, `resend_waits_for_room`, `resend_looks_for_a_rollback`, `supposed_cache_is_kept`, `patch_counts_as_unlogged`, `failed_flush_of_unlogged_writes_is_final`, `heartbeat_waits_for_no_flush`, `replay_waits_for_no_room`, `yield_is_flushed`, `yield_outwaits_a_resend`, `unflushed_replay_is_forgotten` |
+| the log and the resend | `lost_writes_are_resent`, `reads_wait_for_resent_writes`, `claim_flushes_plain_write`, `resend_waits_for_room`, `resend_looks_for_a_rollback`, `supposed_cache_is_kept`, `patch_counts_as_unlogged`, `failed_flush_of_unlogged_writes_is_final`, `replay_waits_for_no_room`, `yield_is_flushed`, `yield_outwaits_a_resend`, `unflushed_replay_is_forgotten` |
 | the copy | `inherited_writes_are_sent`, `inherited_writes_are_flushed`, `recovery_writes_are_not_inherited`, `flushed_writes_are_not_inherited`, `saved_writes_are_checked`, `unsaved_write_is_flushed` |
 | the comparison | `unflushed_data_is_compared`, `unflushed_journal_is_compared`, `flush_before_comparing`, `only_a_replayed_map_excuses`, `failed_flush_is_not_compared_away`, `successor_notes_failed_flushes`, `unanswered_change_is_made_again`, `unsynced_answer_is_recorded` |
 | workers' care for a cache | `workers_record_is_in_no_cache`, `rewrite_is_flushed`, `logged_write_ends_workers_writes`, `no_loan_during_a_resend`, `notice_ends_the_loan`, `worker_looks_for_a_missed_notice` |
 | the flush after a zeroing, which the device now sends | `zeroing_is_flushed` |
-| nothing: the code stays, but no run breaks a promise without it | `flush_between_page_copies`, `flush_after_page_copies`, `release_flushes_every_write`, `failed_zeroing_is_flushed`, `reply_needs_the_same_loan`, `joiner_spares_a_peers_journal`, `resume_checks_losses` (a unit test holds it) |
+| nothing: the code stays, but no run breaks a promise without it | `flush_between_page_copies`, `flush_after_page_copies`, `failed_zeroing_is_flushed`, `reply_needs_the_same_loan`, `joiner_spares_a_peers_journal` |
 
+`heartbeat_waits_for_no_flush`, `release_flushes_every_write` and `resume_checks_losses` went too, and came back after [the review](reviews/changed-tests-through.md), each with a new scenario.
 Three have new names: `change_without_fua_is_flushed`, `worker_writes_need_fua` and `takeover_breaks_the_lineage`. Several others needed a new run, and their old scenarios stay.
 The rare paths `inherited_writes_sent`, `no_room_to_save_a_write`, `unflushed_log_full` and `unflushed_writes_resent` are gone, and `command_straddled_disturbance` is `flush_straddled_disturbance`.

@@ -16,5 +16,5 @@ Broken: that a restart only delays calls. Fixed, while there is a keeper. Found 
 **Attacks.** A writer outlasted 40 restarts and kills, with the spare removed in half, the keeper killed in 8, and 14 more kills during a start. An old copy undid no write, with or without
 keeper and spare. A spare that was left behind in another IPC namespace did vouch for a copy of its own age, but a peer's later write stayed.
 A daemon that started just after `ipcrm` often attached the removed segment, which the last daemon's child still held, and so made no new spare.
-That is mended: such a segment is not attached. `test_with_no_keeper_only_the_spare_vouches_for_the_run_directory` failed 4 times in 5 without that.
+That is mended: such a segment is not attached. `test_with_no_keeper_the_spare_vouches_for_the_run_directory` failed 4 times in 5 without that.
 After that, `ipcrm`, a restart with no keeper, a kill and another start gave no warning of an older copy in 5 runs of 5.

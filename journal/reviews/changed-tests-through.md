@@ -29,3 +29,12 @@ The seven guards whose code stays:
 | `joiner_spares_a_peers_journal` | Accepted. It still spares the guests of an older host, which compares its journal. |
 | `release_flushes_every_write` | Should have a test, by reading. A failed write may be in the cache, the next holder may change part of that page without knowing, and a power cut would then ruin it. |
 | `resume_checks_losses` | Thinner. The unit test holds only `judge()`: no test now has a resume refused because the LUN may have gone back, so `doubted_before` is unheld. By hand, six such resumes were refused, two of them for that doubt. |
+
+## What followed
+
+By the one who mended these, so it awaits a check of its own.
+
+- [The heartbeat's guard](../bugs/failed-heartbeat-waits-for-a-flush.md) is back, and so is [the refusal of an undated directory](../bugs/old-directory-hides-a-rollback.md), with its tests.
+- `a_recoverer_that_cannot_flush_yields_only_after_its_writes` now looks at the array as the job is given up, and also runs with two paths, of which the stuck write's goes. Without `resend_waits_for_old_copy` it breaks P2.
+- `no_guest_is_resumed_once_the_lun_may_have_gone_back` holds `doubted_before`, across a further takeover too.
+- `a_failed_write_takes_no_small_one_of_the_next_holder_with_it` holds `release_flushes_every_write`, but only by its flush. No run lost data without it: a release flushes as it marks the file clean, and so does the next holder's first change.

@@ -14,9 +14,14 @@ bool is_of_volume(const SectorBytes& bytes, const Geometry& geometry) {
   return envelope && envelope->volume_id == geometry.volume_id;
 }
 
-// With timed fencing a flush may wait for the heartbeat that confirms this host.
-bool may_wait_for_a_flush(const HostSession& session, Lane lane) {
-  return lane != Lane::control || !session.fencing().holds_flushes();
+// A flush can take longer than the stale window, so a heartbeat that failed is left to the next.
+// With timed fencing a flush may also wait for the heartbeat that confirms this host.
+bool may_wait_for_a_flush(const HostSession& session, Sector address, Lane lane) {
+  if (lane != Lane::control) return true;
+  if (session.fencing().holds_flushes()) return false;
+  const bool is_own_slot =
+      session.self() && address == session.geometry().slot(session.self().slot);
+  return !is_own_slot || !guard("heartbeat_waits_for_no_flush");
 }
 
 SwapReply reply_of(const Result<bool>& won) {
@@ -84,7 +89,7 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
                     .is_last_try = attempt == max_tries})) {
       case Settlement::won:
         reached("lost_reply_had_won");
-        if (!won && !may_wait_for_a_flush(session_, lane_)) co_return fail(won.error());
+        if (!won && !may_wait_for_a_flush(session_, address_, lane_)) co_return fail(won.error());
         if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
         co_return desired;
       case Settlement::lost:

@@ -68,6 +68,18 @@ TEST(OddAnswers, ADeferredErrorGetsAWriteThatAwaitsItsFlushSentAgain) {
   EXPECT_EQ(rig.count("alpha", san::Operation::write), 2);
 }
 
+TEST(OddAnswers, SoDoesAFlushThatFailsInTheTransport) {
+  expect_guarded("flush_may_fail_in_the_transport", [] {
+    DeviceRig rig({.force_unit_access = false});
+    Device& device = rig.join("alpha", alpha_key);
+    rig.array.inject({.effect = Effect::target_failure,
+                      .scope = {.operations = {san::Operation::flush}},
+                      .count = 1});
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    return rig.count("alpha", san::Operation::write) == 2;
+  });
+}
+
 TEST(OddAnswers, NotReadyWithoutItsReasonIsWaitedOut) {
   expect_guarded("not_ready_needs_no_reason", [] {
     for (uint64_t seed = 1; seed <= 20; ++seed) {

@@ -258,6 +258,21 @@ TEST(Cache, APathThatFlapsHoldsUpNoChange) {
   });
 }
 
+TEST(Cache, APortThatFailsOtherCommandsHoldsUpNoChange) {
+  expect_guarded("failing_port_fails_no_write_out", [] {
+    DeviceRig rig({.force_unit_access = false});
+    Device& device = rig.join("alpha", alpha_key, 2);
+    rig.array.inject(
+        {.effect = Effect::slow, .scope = {.operations = {Operation::flush}}, .delay = 1500ms});
+    auto write = rig.start(rig.fill(device, {{5}, 1}, 1));
+    rig.array.inject(
+        {.effect = Effect::target_failure, .scope = {.operations = {Operation::read}}, .count = 1});
+    rig.start(rig.first_byte(device, 0));
+    rig.world.run_for(30s);
+    return *write && **write && rig.count("alpha", Operation::write) == 1;
+  });
+}
+
 // Two known issues, so these expect the failure. Whoever mends one turns the expectation round.
 TEST(Cache, AChangeThatIsDroppedInSilenceBeforeItsFlushIsStillLost) {
   DeviceRig rig({.force_unit_access = false});

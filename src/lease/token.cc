@@ -114,7 +114,7 @@ Verdict judge_resume(const Token& token, const Finding& disk) {
   if (token.has_run && token.stage == Stage::superseded) return Verdict::written;
   if (has_lost_a_lock) return Verdict::lock_ended;
   if (is_written_under_it || is_written_under_a_reading_guest(token, disk)) return Verdict::written;
-  if (disk.may_have_lost_writes) return Verdict::writes_lost;
+  if (disk.may_have_lost_writes && guard("resume_checks_losses")) return Verdict::writes_lost;
   return Verdict::go_on;
 }
 

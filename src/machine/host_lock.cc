@@ -95,25 +95,25 @@ Status HostLock::set_saved_version(uint64_t version) {
   return fail_with_errno(Code::io, "cannot write to the run directory");
 }
 
-Result<HostLock::Witnessed> HostLock::attach_witness() {
+Result<std::shared_ptr<uint64_t>> HostLock::attach_witness() {
   int segment = -1;
   std::ignore = pread(descriptor_, &segment, sizeof segment, witness_offset);
   std::shared_ptr<Witness> witness = attach(segment);
-  const bool is_new = !witness || witness->machine_id != machine_id_;
-  if (is_new) {
+  if (!witness || witness->machine_id != machine_id_) {
     segment = shmget(IPC_PRIVATE, sizeof(Witness), 0600);
     witness = segment < 0 ? nullptr : attach(segment);
     if (!witness) {
       return fail_with_errno(Code::io, "cannot make System V shared memory (see 'ipcs -m')");
     }
     witness->machine_id = machine_id_;
+    ATSFS_ASSERT(getrandom(&witness->word, sizeof witness->word, 0) == sizeof witness->word);
     if (pwrite(descriptor_, &segment, sizeof segment, witness_offset) != sizeof segment) {
       const auto failure = fail_with_errno(Code::io, "cannot write to the run directory");
       shmctl(segment, IPC_RMID, nullptr);
       return failure;
     }
   }
-  return Witnessed{{witness, &witness->word}, is_new};
+  return std::shared_ptr<uint64_t>(witness, &witness->word);
 }
 
 HostLock::Mount HostLock::last_mount() const {

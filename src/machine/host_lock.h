@@ -30,12 +30,8 @@ class HostLock {
   Mount last_mount() const;
   void note_mount(const Mount& mount);
   // A word that each holder of this lock leaves to the next. It is in System V shared memory, so no
-  // file that is put back takes it along.
-  struct Witnessed {
-    std::shared_ptr<uint64_t> word;
-    bool is_new = false;  // there was none, or it has been lost
-  };
-  Result<Witnessed> attach_witness();
+  // file that is put back takes it along. If it has been lost, it starts at random.
+  Result<std::shared_ptr<uint64_t>> attach_witness();
 
  private:
   explicit HostLock(int descriptor) : descriptor_(descriptor) {}

@@ -343,7 +343,7 @@ std::optional<WallTime> Content::unrecorded_time() const {
 
 Task<Status> Content::publish() {
   // Even an overwrite changes the root, so that the checkpoint and its flush are never skipped.
-  const bool flush_due = io_.take_flush_due();
+  const bool flush_due = io_.take_flush_due() && guard("release_flushes_every_write");
   const std::optional<WallTime> time = unrecorded_time();
   if (flush_due || time) map_->amend_root().written_at = time.value_or(root().written_at);
   if (!map_->needs_checkpoint()) co_return ok();

@@ -34,8 +34,7 @@ void MappedMemory::tell_witnesses(uint64_t count) {
 
 void MappedMemory::wipe_unless_latest(const std::filesystem::path& path) {
   const uint64_t seen = *witnesses_.kept;
-  const bool is_stale =
-      changes() - seen > 1 && !witnesses_.are_new && guard("older_run_directory_is_not_used");
+  const bool is_stale = changes() - seen > 1 && guard("older_run_directory_is_not_used");
   if (!is_stale) return tell_witnesses(changes());
   if (changes() != 0) {
     spdlog::warn("{} may be an older copy, so no guest goes on", path.native());

@@ -6,8 +6,7 @@
 // witness or one ahead. Any other file is wiped.
 //
 // The keeper holds the witness. A *spare* follows it, for a daemon that finds no keeper. With
-// neither, the file is believed: nothing in it is ever written to the LUN, and each of its claims
-// is checked against that.
+// neither, the file is wiped too: an old one would hide a LUN that had gone back with it.
 #pragma once
 
 #include <filesystem>
@@ -23,7 +22,6 @@ class MappedMemory final : public LastingMemory {
  public:
   struct Witnesses {
     std::shared_ptr<uint64_t> kept, spare;
-    bool are_new = false;  // they have seen nothing yet
   };
 
   // The caller holds the HostLock of the file's directory.

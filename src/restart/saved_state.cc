@@ -1,6 +1,7 @@
 #include "restart/saved_state.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/random.h>
 
 #include "base/hooks.h"
 #include "restart/memory_file.h"
@@ -28,24 +29,20 @@ constexpr StoredFdId witness_id{0, 1};
 
 // The spare can be removed, used up or out of our namespace, so it has a say only with no keeper.
 Result<MappedMemory::Witnesses> find_witnesses(HostLock& lock, FdStore& keeper) {
-  const Result<HostLock::Witnessed> spare = lock.attach_witness();
-  if (!spare)
-    spdlog::warn("{}; after a stop, an older copy of the run directory would not be noticed",
-                 spare.error().message);
+  const Result<std::shared_ptr<uint64_t>> spare = lock.attach_witness();
+  if (!spare) spdlog::warn("{}; guests outlast only a restart", spare.error().message);
   const auto closer = std::make_shared<BackgroundCloser>();
   std::shared_ptr<MemoryFile> file =
       MemoryFile::inherit(keeper.claim(witness_id, closer), sizeof(uint64_t)).value_or(nullptr);
-  bool are_new = false;
   if (!file || !guard("keeper_holds_the_witness")) {
-    are_new = !spare || spare->is_new;
     ASSIGN(file, MemoryFile::create("atsfs-witness", sizeof(uint64_t)));
     uint64_t& word = file->memory().as<uint64_t>();
-    if (spare) word = *spare->word;
+    ATSFS_ASSERT(getrandom(&word, sizeof word, 0) == sizeof word);
+    if (spare) word = **spare;
     ASSIGN(FileDescriptor copy, file->copy_of_descriptor());
     keeper.put(witness_id, std::move(copy), closer);
   }
-  return MappedMemory::Witnesses{
-      {file, &file->memory().as<uint64_t>()}, spare ? spare->word : nullptr, are_new};
+  return MappedMemory::Witnesses{{file, &file->memory().as<uint64_t>()}, spare.value_or(nullptr)};
 }
 
 }  // namespace

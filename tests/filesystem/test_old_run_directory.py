@@ -75,39 +75,37 @@ def test_a_guest_goes_on_with_its_writes_unless_the_run_directory_is_older(new_l
     assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == b"O"
 
 
-def test_restarts_need_no_system_v_memory(new_lab, start_program):
-    host, = new_lab().hosts
+@pytest.mark.parametrize("without_guard", [None, "keeper_holds_the_witness"])
+def test_restarts_need_no_system_v_memory(new_lab, start_program, without_guard):
+    host, = new_lab(without_guard=without_guard).hosts
     writer = open_with_an_unflushed_write(host, start_program(host))
     for _ in range(2):
         remove_witness(host.run_directory)
         host.kill_daemon(RESTART).start()
-    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == b"O"
+    assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == ("ENOTCONN" if without_guard else b"O")
 
 
-@pytest.mark.parametrize("witness, without_guard", [("spare", None), ("keeper", None), ("keeper", "keeper_holds_the_witness")])
-def test_either_witness_notices_an_older_copy(new_lab, witness, without_guard):
-    host, = new_lab(without_guard=without_guard).hosts
+@pytest.mark.parametrize("witness", ["spare", "keeper", None])
+def test_an_older_copy_is_refused_with_either_witness_or_none(new_lab, witness):
+    host, = new_lab().hosts
     remove_witness(host.run_directory)
     host.kill_daemon(RESTART).start()  # which makes another
     copy = (host.run_directory / "unflushed").read_bytes()
     wait_for_a_change(host, copy)
-    if witness == "keeper":
-        host.kill_daemon()
+    host.kill_daemon() if witness == "keeper" else host.kill()
+    if witness != "spare":
         remove_witness(host.run_directory)
-    else:
-        host.kill()
     (host.run_directory / "unflushed").write_bytes(copy)
-    assert ("may be an older copy" in host.start().log_text()) == (not without_guard)
+    assert "may be an older copy" in host.start().log_text()
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])
-@pytest.mark.parametrize("has_a_spare", [True, False])
-def test_a_stop_and_a_start_need_no_system_v_memory(new_lab, ending, has_a_spare):
+def test_with_no_keeper_the_spare_vouches_for_the_run_directory(new_lab, ending):
     host, = new_lab().hosts
+    remove_witness(host.run_directory)
+    host.kill_daemon(RESTART).start()  # which makes another
     (host.mount / "image").write_bytes(b"A")
     getattr(host, ending)()
-    if not has_a_spare:
-        remove_witness(host.run_directory)
     assert "no guest goes on" not in host.start().log_text()
 
 

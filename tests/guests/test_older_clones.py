@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import pytest
+from lab_host import remove_witness
 from machines import VHOST
 from processes import wait_until
 
@@ -75,6 +76,20 @@ def test_a_restart_onto_an_older_clone(story, ending, use):
     story.write_on()
     getattr(story.host, ending)()
     story.put_clone_in_place(use)
+    story.host.start()
+    story.assert_guest_is_refused_and_clone_untouched()
+
+
+def test_a_run_directory_that_is_as_old_does_not_hide_the_clone(story):
+    """With neither witness left to date it."""
+    copies = {path: path.read_bytes() for path in story.host.run_directory.rglob("*") if path.is_file()}
+    story.take_clone()
+    story.write_on()
+    story.host.kill()
+    remove_witness(story.host.run_directory)
+    for path, content in copies.items():
+        path.write_bytes(content)
+    story.put_clone_in_place()
     story.host.start()
     story.assert_guest_is_refused_and_clone_untouched()
 

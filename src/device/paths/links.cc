@@ -176,6 +176,12 @@ Task<Reply> Links::execute(Link& link, const Command& command, Runtime* worker) 
   ATSFS_ASSERT(outstanding_in_tick > 0 && link.traffic.outstanding >= outstanding_in_tick);
   --outstanding_in_tick, --link.traffic.outstanding;
   link.traffic.outstanding_bytes -= bytes;
+  // It will be repeated, but the array need not try again what it has failed to write out.
+  const bool is_a_failed_flush = reply.outcome == Outcome::lost && reply.sense.key != 0 &&
+                                 command.cdb == scsi::synchronize_cache().cdb;
+  if (is_a_failed_flush && lun_.info().volatile_cache && guard("flush_may_fail_in_the_transport")) {
+    note_failed_write_out();
+  }
   note_reply(link, session, reply);
   co_return reply;
 }
@@ -195,7 +201,10 @@ void Links::heed_workers_notice(Link& link) {
 }
 
 void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
-  if (reply.outcome == Outcome::lost && reply.sense.key != 0) note_failed_write_out();  // perhaps
+  // Any other failure is only that command's, and a failing port has no end of them.
+  const bool may_be_deferred = reply.sense.code == scsi::write_error ||
+                               (reply.sense.key != 0 && !guard("failing_port_fails_no_write_out"));
+  if (reply.outcome == Outcome::lost && may_be_deferred) note_failed_write_out();
   if (reply.outcome == Outcome::lost) return drop(link, session, "the connection was lost");
   link.traffic.note_answer(tick_);
   if (scsi::is_power_on_notice(reply)) suspect_lost_cache();

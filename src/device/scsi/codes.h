@@ -34,6 +34,7 @@ enum SenseCode : uint16_t {
   port_on_standby = 0x040B,
   port_unavailable = 0x040C,
   space_allocation_in_progress = 0x0414,
+  write_error = 0x0C00,
   invalid_operation = 0x2000,
   sector_out_of_range = 0x2100,
   no_such_unit = 0x2500,

@@ -11,8 +11,9 @@ namespace {
 
 enum SenseFormat : uint8_t { fixed_format = 0x70, descriptor_format = 0x72 };
 
-// These two stand for failures that come with no sense of their own.
+// These stand for failures that come with no sense of their own.
 constexpr Sense internal_target_failure{hardware_error, internal_failure};
+constexpr Sense failed_write_out{hardware_error, write_error};
 constexpr Sense short_transfer{aborted_command, data_phase_error};
 
 Reply from_sense(std::span<const uint8_t> sense) {
@@ -22,7 +23,7 @@ Reply from_sense(std::span<const uint8_t> sense) {
   // The rest are deferred errors, which are about an earlier write, and sense that cannot be read
   // and so may have been one. That write is sent again, if it still waits for its flush.
   if ((!is_fixed && format != descriptor_format) || sense.size() <= key_at) {
-    return {Outcome::lost, internal_target_failure};
+    return {Outcome::lost, failed_write_out};
   }
   const uint8_t key = sense[key_at] & 0x0F;
   if (key == recovered_error) return {};

@@ -41,5 +41,27 @@ SCENARIO(a_heartbeat_that_fails_on_a_new_path_waits_for_no_resend) {
   stage.finish();
 }
 
+// On any path, since a flush can be slow by itself.
+SCENARIO(a_heartbeat_that_fails_waits_for_no_slow_flush) {
+  Stage stage(small_cluster(seed, 2));
+  Life& life = stage.life(0);
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.cluster.run_for(2 * stage.window());
+
+  const Sector slot = stage.cluster.geometry().slot(life.volume().incarnation().slot);
+  stage.faults.hinder(life,
+                      {hold_inside, {.operations = {san::Operation::flush}}, 3 * stage.window()});
+  stage.faults.fail_commands(
+      {fail_late,
+       {.operations = {san::Operation::compare_and_write}, .sectors = {{slot.value, 1}}},
+       1min,
+       1});
+  stage.cluster.run_for(3 * stage.window());
+  require(!life.fate.deposed.has_come(), "P8", "one failed heartbeat has cost its host");
+  stage.must(image.write(0, page_bytes));
+  stage.finish();
+}
+
 }  // namespace
 }  // namespace atsfs::sim

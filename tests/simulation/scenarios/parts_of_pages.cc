@@ -179,5 +179,35 @@ SCENARIO(a_failed_write_takes_no_later_small_one_with_it) {
   story.finish({});
 }
 
+// The next holder knows of no failure. The file's time is published while the write is still being
+// tried, so the second publish has nothing else to flush for.
+SCENARIO(a_failed_write_takes_no_small_one_of_the_next_holder_with_it) {
+  Story story(small_cluster(seed, 2));
+  story.referee.note_failing_commands();
+  story.treat(Operation::write, {tear}, UINT64_MAX);
+  const std::optional<Status>& written = story.begin(story.image.write(0, page_bytes));
+  story.cluster.run_for(10ms);
+  story.must(story.image.handle().publish());
+  require(!written, "progress", "it failed too soon");
+  story.wait_until([&] { return written.has_value(); }, "the write has ended");
+  require(!*written, "progress", "it did not fail");
+
+  bool is_flushed = false;
+  story.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    is_flushed |= &life == &story.life(0) && command.operation == Operation::flush;
+    return san::Treatment{};
+  };
+  story.must(story.image.handle().publish());
+  story.cluster.intercept = nullptr;
+  require(is_flushed, "progress", "a failed write was left in the cache");
+
+  story.close(story.image);
+  CheckedFile& next = story.open(1, "image");
+  story.must(next.write(100, 80));
+  story.cut_the_power();
+  story.must(next.read(0, synced_bytes), "P1");
+  story.finish({});
+}
+
 }  // namespace
 }  // namespace atsfs::sim

@@ -389,6 +389,37 @@ SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
   story.end();
 }
 
+// Only its slot could show that this LUN is no older copy. The doubt outlasts the life that had it.
+SCENARIO(no_guest_is_resumed_once_the_lun_may_have_gone_back) {
+  for (bool is_taken_over_again : {false, true}) {
+    Story story(seed);
+    Guest& guest = story.start_guest("image");
+    const Sector slot = story.cluster.geometry().slot(story.cluster.volume(0).incarnation().slot);
+    story.cut_off();
+    story.await_takeover();
+    story.referee.note_failing_commands();
+    const Life* fenced = &story.life(0);
+    int failures = 0;
+    story.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+      const bool reads_the_slot = command.operation == Operation::read &&
+                                  command.ranges.front().first == slot.value &&
+                                  command.ranges.front().count == 1;
+      const bool is_the_next = life.machine().name == "h0" && &life != fenced;
+      const bool fails = reads_the_slot && is_the_next && ++failures <= 3;  // every try of one load
+      return fails ? san::Treatment{medium_error} : san::Treatment{};
+    };
+    story.rejoin();
+    story.cluster.intercept = nullptr;
+    if (is_taken_over_again) story.take_over_and_rejoin();
+    story.require_refused(guest, "may have gone back");
+
+    Guest& later = story.start_guest("later");
+    story.take_over_and_rejoin();
+    story.require_resumed(later);
+    story.end();
+  }
+}
+
 // Once the tidier has freed the discarded block, only the journal shows that nothing was lost.
 SCENARIO(a_joiner_leaves_a_suspended_guest_its_proof) {
   ClusterOptions options = small_cluster(seed, 3);

@@ -192,26 +192,40 @@ SCENARIO(a_recoverer_that_cannot_flush_yields_and_lives) {
 }
 
 // One image's page is stuck, and whatever the recoverer writes after that is slow.
-SCENARIO(a_recoverer_that_cannot_flush_yields_only_after_its_writes) {
-  Outage outage(Outage::options_for(seed, 3, 1), /*has_second_image=*/true);
+void yield_with_a_stuck_write(uint64_t seed, uint16_t paths) {
+  Outage outage(Outage::options_for(seed, 3, paths), /*has_second_image=*/true);
   Stage& stage = outage.stage;
   outage.stick_flushes_after(1);
   uint64_t writes = 0;
-  Duration last_lands{};
   stage.cluster.intercept = [&](Life& life, const san::CommandView& command) {
     if (&life != outage.first_recoverer || command.operation != write || ++writes == 1) {
       return san::Treatment{};
     }
-    if (writes >= 3) last_lands = stage.cluster.world().elapsed() + 10s;
+    if (writes == 2 && paths > 1) {
+      stage.faults.later(1s, [&stage, &life, portal = command.nexus.portal] {
+        stage.faults.hinder(life, {cut_off, {.portal = portal}, 1min});
+      });
+    }
     return stage.faults.hold(life, command.id, hold_in_fabric, writes == 2 ? Duration(1h) : 10s);
   };
+  const Incarnation first = outage.first_recoverer->volume().incarnation();
+  stage.wait_until([&] { return outage.named_recoverer() != first; }, "the job is given up");
+  const auto keys = stage.cluster.array().reservations().registrations;
+  for (const san::HeldCommand& held : stage.cluster.array().held()) {
+    const bool may_land = std::ranges::count(keys, held.nexus, &san::Registration::nexus) > 0;
+    require(held.operation != write || !may_land, "P2",
+            "a recoverer yielded with a write on its way");
+  }
   outage.require_recovery_in_time();
   stage.cluster.intercept = nullptr;
-  require(writes == 2, "progress", "the recoverer sent {} writes", writes);
-  require(outage.victim.fate.recovered.time > last_lands, "P2",
-          "a recoverer yielded with a write on its way");
+  require(writes == (paths > 1 ? 3 : 2), "progress", "the recoverer sent {} writes", writes);
   outage.require_losses_of_at_most(0);
   outage.go_on_and_finish();
+}
+
+// With one path a login ends that write. With two, its port goes, and the yield could go round it.
+SCENARIO(a_recoverer_that_cannot_flush_yields_only_after_its_writes) {
+  for (uint16_t paths : {1, 2}) yield_with_a_stuck_write(seed, paths);
 }
 
 SCENARIO(a_recoverer_that_cannot_flush_yields_although_its_guest_writes) {
