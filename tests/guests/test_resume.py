@@ -18,6 +18,8 @@ STALE_WINDOW = "3s"
 WRITE = "echo {} | dd of=/dev/vda bs=4k conv=sync oflag=direct"
 FLUSH = "sync /dev/vda"
 CACHE = "echo '{}' >/sys/block/vda/cache_type"
+# A worker's writes are durable, so it answers a guest's flush without one of the array's.
+ON_THE_CORE = ["--workers=0"]
 
 
 def resume(lab, target, *options):
@@ -166,10 +168,11 @@ def wake_writing_through(fleet):
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_a_write_whose_flush_was_never_answered_is_kept(make_fleet, is_killed):
-    fleet = make_fleet(cache="volatile")
+@pytest.mark.parametrize("held", ["flush", "write"])
+def test_a_write_that_was_never_answered_is_kept(make_fleet, held, is_killed):
+    fleet = make_fleet(cache="volatile", mount_options=ON_THE_CORE if held == "flush" else [])
     lab, host, machine = fleet.lab, fleet.lab.hosts[0], wake_writing_through(fleet)
-    lab.san.fault("stall", where="fabric", host=host.name, op="flush")
+    lab.san.fault("stall", where="fabric", host=host.name, op=held)
     machine.run(f"({WRITE.format('unanswered')} && touch /answered) >/dev/null 2>&1 & true")
     lab.san.wait_until_held()
     lose_the_cache_and_the_slot(lab, is_killed)
@@ -193,7 +196,7 @@ def test_a_guest_that_has_stopped_writing_through_loses_nothing_with_the_cache(m
 
 @pytest.mark.parametrize("is_taken_over", [False, True])
 def test_a_guest_whose_flush_failed_is_resumed_with_its_writes(make_fleet, is_taken_over):
-    fleet = make_fleet(cache="volatile")
+    fleet = make_fleet(cache="volatile", mount_options=ON_THE_CORE)
     lab, (host, peer) = fleet.lab, fleet.lab.hosts
     fleet.create_image(VHOST)
     machine = fleet.wake(host, VHOST)
