@@ -12,13 +12,13 @@ after 64 attempts.
 A change of writer alone only says that the view may be behind, so an answer stands if its view was loaded after the read began.
 Guests are judged as before. The tidier raises `reuse_count` only for a batch with a page that has had a discard since the
 checkpoint before its last raise. So every free still follows a raise that follows the publishing of its discard. A reader now
-tries until its patience is over, and then gets `EIO`.
+tries for [10 s more](starved-read-holds-up-a-stop.md), and then gets `EIO`.
 
 **Test.** In `tests/filesystem/test_busy_peers.py`, without the fix
 `test_a_slow_reader_is_not_starved_by_a_peer_that_opens_for_each_append` gets `EAGAIN`, and
 `test_one_large_trim_makes_readers_start_again_only_once` counts six raises.
 
-**Cost.** A read beside a writer that truncates or trims without a pause can wait for the whole patience.
+**Cost.** A read beside a writer that truncates or trims without a pause can wait for that long, and fail.
 
 **Attacks.** 76,000 slowed reads beside trims, revivals, reuse, 3,000 closes on two hosts and 11 kills got no old or foreign
 byte. Two things broke. A read that spans a truncate which is cut off, and the next tenure's scrub, gets

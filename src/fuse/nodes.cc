@@ -8,6 +8,14 @@ namespace {
 constexpr uint64_t regular_file = uint64_t(1) << 63;
 constexpr uint64_t next_attempt = uint64_t(1) << 48;  // between requests and connections: id_on()
 
+bool is_overtaken(const Node& node, const SeenSize& seen) {
+  return !seen.under_lease && seen.asked_at < node.known_at;
+}
+
+bool has_a_foreign_size(const Node& node, const SeenSize& seen) {
+  return seen.bytes != node.saved.size && guard("foreign_size_outdates_a_node");
+}
+
 }  // namespace
 
 Nodes::Nodes(KeptRecords& kept) : kept_(kept) {
@@ -48,7 +56,15 @@ void Nodes::add_root(ConnectionNumber connection, FileId file) {
 
 uint64_t Nodes::look_up(uint64_t request, FileId file, const SeenSize& seen) {
   std::vector<uint64_t> usable = current_of(file);
-  for (uint64_t id : usable) check(id, seen);
+  for (uint64_t id : usable) {
+    if (seen.under_lease) {
+      check(id, seen);
+    } else if (!is_overtaken(at(id), seen) && has_a_foreign_size(at(id), seen)) {
+      // It does not take that size, which may lack what is in a writer's journal.
+      outdate(id);
+      save(id);
+    }
+  }
   std::erase_if(usable, [&](uint64_t id) {
     return !nodes_.at(id).is_current() || connection_of(id) != the_mount;
   });
@@ -84,10 +100,8 @@ uint64_t Nodes::check(uint64_t id, const SeenSize& seen) {
   Node& node = nodes_.at(id);
   const bool is_alone = node.is_current() && seen.under_lease == node.saved.checked_in;
   if (seen.under_lease && is_alone) return seen.bytes;
-  if (!seen.under_lease && seen.asked_at < node.known_at) return node.saved.size;  // overtaken
-  const bool has_a_foreign_size =
-      seen.bytes != node.saved.size && guard("foreign_size_outdates_a_node");
-  if (has_a_foreign_size) outdate(id);
+  if (is_overtaken(node, seen)) return node.saved.size;
+  if (has_a_foreign_size(node, seen)) outdate(id);
   node.known_at = std::max(node.known_at, seen.asked_at);
   if (seen.bytes == node.saved.size && seen.under_lease == node.saved.checked_in) return seen.bytes;
   node.saved.checked_in = seen.under_lease;

@@ -45,6 +45,12 @@ bool send(fuse_req_t request, const Answer& answer) {
   return fuse_reply_buf(request, reinterpret_cast<const char*>(&answer), sizeof answer) == 0;
 }
 
+// For a size that was found without the writer's journal, and so must not overtake a stat's.
+SeenSize undated(SeenSize seen) {
+  seen.asked_at = {};
+  return seen;
+}
+
 // The kernel counts it as a lookup, unless the answer fails to reach it.
 fuse_entry_out to_entry(const Request& request, Attributes attributes) {
   if (attributes.kind == FileKind::directory) {
@@ -52,7 +58,7 @@ fuse_entry_out to_entry(const Request& request, Attributes attributes) {
   }
   const SeenSize seen = request.seen_size(attributes);
   const uint64_t node = request.filesystem.nodes.look_up(request.id, attributes.id, seen);
-  attributes.size = request.filesystem.nodes.tell(node, seen);
+  attributes.size = request.filesystem.nodes.tell(node, undated(seen));
   return {.nodeid = node, .attr = to_kernel(attributes)};
 }
 
@@ -185,7 +191,9 @@ Status Request::reply_node(uint64_t node, const Attributes& found) const {
 Status Request::reply_attributes(const Attributes& found) const {
   Attributes attributes = found;
   if (filesystem.nodes.find(inode)) {
-    attributes.size = filesystem.nodes.tell(inode, seen_size(found));
+    const SeenSize seen = seen_size(found);
+    const bool may_lag = header.opcode == FUSE_SETATTR && !filesystem.files.find(found.id);
+    attributes.size = filesystem.nodes.tell(inode, may_lag ? undated(seen) : seen);
   }
   if (const std::optional<Owner>& owner = connection.terms.owner) {
     attributes.ownership.user = owner->user;

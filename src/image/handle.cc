@@ -10,6 +10,8 @@ namespace {
 
 constexpr int quick_view_attempts = 64;
 constexpr Duration pause_between_views = 10ms;
+// Short, since neither a signal nor the daemon's stop ends a read.
+constexpr Duration wait_for_a_lasting_view = 10s;
 // Long enough for a host to count its guests again, and to say so.
 constexpr Duration wait_for_a_guests_end = 5s, look_for_a_guests_end = 200ms;
 
@@ -65,7 +67,7 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
   std::optional<Duration> deadline;
   for (int attempt = 0; !deadline || !image.context().has_passed(*deadline); ++attempt) {
     if (attempt >= quick_view_attempts) {
-      if (!deadline) deadline = image.context().deadline(session.patience());
+      if (!deadline) deadline = image.context().deadline(wait_for_a_lasting_view);
       CO_TRY(co_await session.sleep(pause_between_views));
     }
     if (user.is_refused_reads()) co_return fail(disk_has_moved_on());

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -73,15 +74,34 @@ def test_a_copy_finds_no_end_where_a_peer_fills_a_hole(make_lab):
                 assert os.copy_file_range(source, copy, 4096, 0, 0) == 4096
 
 
-def test_a_closed_file_can_be_written_while_the_array_unmaps_its_trim(make_lab):
-    lab = make_lab(hosts=2, size="1T")
-    with opened(lab.hosts[0].mount / "disk") as disk:
-        os.pwrite(disk, b"x" * MiB, 0)
-        fallocate(disk, 0, 0, 100 * GiB)
-        slowness = lab.san.fault("slow", op=["write_same", "unmap"], delay="3s")
-        fallocate(disk, PUNCH, GiB, 99 * GiB)
-    for turn in range(80):
-        with opened(lab.hosts[turn % 2].mount / "disk") as disk:
-            os.pwrite(disk, b"y" * 4096, 0)
-            time.sleep(0.6 * random.random())
-    lab.san.clear(slowness)
+def test_a_closed_file_can_be_written_while_the_array_unmaps_its_trim(cast):
+    """Each close cuts a turn of the tidier short, and from the fourth on it makes the release wait."""
+    lab = cast.lab()
+    host, peer = lab.hosts
+    trimmer, writer = cast.holder(host.mount / "disk"), cast.program(peer.mount)
+    trimmer.do("os.write(f, b'x' * 8 * MiB); os.close(f)")
+    earlier = None
+    for block in range(1, 7):
+        trimmer.do("f = os.open('disk', os.O_RDWR); os.pwrite(f, b'y' * 4096, 0)")
+        stall = lab.san.fault("stall", host=host.name, op=["write_same", "unmap"], where="reply")
+        trimmer.do(f"fallocate(f, {PUNCH}, {block} * MiB, MiB)")
+        if earlier is not None:
+            lab.san.clear(earlier)
+        lab.san.wait_until_held()
+        trimmer.do("os.close(f)")
+        writer.do("f = os.open('disk', os.O_RDWR); os.pwrite(f, b'z' * 4096, 0); os.close(f)")
+        earlier = stall
+    lab.san.clear(earlier)
+
+
+def test_a_starved_read_does_not_hold_up_a_stop_for_long(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "file").do("os.write(f, b'x' * MiB)")
+    reader = cast.holder(peer.mount / "file", "os.O_RDONLY")
+    writer.begin("while True: os.pwrite(f, b'x' * 100, MiB); os.ftruncate(f, MiB + 1)")
+    lab.san.fault("slow", host=peer.name, op="read", delay="20ms")
+    reader.begin("while True: os.pread(f, MiB, 0)")
+    time.sleep(2)
+    peer.signal(signal.SIGTERM)
+    peer.wait_for_exit(50)

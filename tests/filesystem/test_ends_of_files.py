@@ -40,6 +40,57 @@ def test_a_peer_reads_no_zeros_after_a_truncate(cast):
         assert 0 not in reader.ask("os.pread(f, MiB, 0)"), "it read contents that the file never had"
 
 
+def lease_of(lab, path):
+    return f"{lab.json('inspect', lab.url, 'lease', path)['records'][0]['sector']}+1"
+
+
+@pytest.mark.parametrize("ending", ["death", "error"])
+def test_a_peer_reads_no_zeros_after_a_truncate_that_was_cut_off(cast, ending):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "file").do(f"os.write(f, b'A' * {PIECE}); os.fsync(f)")
+    data = f"{place_of_write(lab, PIECE)}+1"
+    writer.do("os.close(f); f = os.open('file', os.O_RDWR); os.pwrite(f, b'A', 0); os.fsync(f)")
+    its_raise = dict(host=host.name, op="compare_and_write", sectors=lease_of(lab, "/file"))
+    reader = cast.holder(peer.mount / "file", "os.O_RDONLY")
+    time.sleep(LAG_SECONDS)  # so that the read loads a view of its own
+    stall = lab.san.fault("stall", host=peer.name, op="read", sectors=data)
+    reader.begin("answer = os.pread(f, MiB, 0)")
+    lab.san.wait_until_held()
+    if ending == "death":
+        fault = lab.san.fault("stall", count=1, **its_raise)
+        writer.begin("os.ftruncate(f, 100)")
+        lab.san.wait_until_held(2)
+        host.kill()
+        writer.answer()
+        host.start()
+        lab.san.clear(fault)
+    else:
+        fault = lab.san.fault("medium-error", **its_raise)
+        assert writer.ask("os.ftruncate(f, 100)") == "EIO"
+        lab.san.clear(fault)
+        writer.do("os.close(f)")
+    cast.holder(host.mount / "file").do("os.pwrite(f, b'A', 0); os.fsync(f)")
+    lab.san.clear(stall)
+    assert reader.answer() in (b"A" * 100, b"A" * PIECE), "it read contents that the file never had"
+
+
+@pytest.mark.parametrize("other", ["os.open('file', os.O_PATH)", "os.chmod('file', 0o600)"])
+def test_a_stat_that_is_overtaken_has_the_size_that_a_peer_has_fsynced(cast, other):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer, neighbour = cast.holder(host.mount / "file"), cast.program(peer.mount)
+    lease = lease_of(lab, "/file")
+    asker = cast.holder(peer.mount / "file", "os.O_PATH")
+    writer.do("os.write(f, b'A' * 512); os.fsync(f)")
+    stall = lab.san.fault("stall", host=peer.name, op="read", sectors=lease, count=1)
+    asker.begin("answer = os.fstat(f).st_size")
+    lab.san.wait_until_held()
+    neighbour.do(other)
+    lab.san.clear(stall)
+    assert asker.answer() == 512
+
+
 def test_a_peers_read_that_a_truncate_overtakes_has_no_zeros(cast):
     lab = cast.lab()
     host, peer = lab.hosts

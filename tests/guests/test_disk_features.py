@@ -218,7 +218,7 @@ def test_resize_reaches_the_running_guest(make_fleet, disk):
 
 
 def wait_for_size(machine, size):
-    wait_until(lambda: machine.run("cat /sys/block/vda/size") == str(size // 512), "the size", 30)
+    wait_until(lambda: machine.run("cat /sys/block/vda/size") == str(size // 512), "the size", 8)
 
 
 def test_a_guest_is_told_of_a_resize_that_came_while_it_was_paused(make_fleet):

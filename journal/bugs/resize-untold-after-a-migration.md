@@ -1,0 +1,16 @@
+# A guest that is migrated before it has heard of a resize is never told
+
+Broken: a guest on a socket is told of a resize. Open. Found by a tester.
+
+**How it showed.** After a pause, a resize and a migration, Linux kept its old size. No data is lost.
+
+**Cause.** The target's QEMU gets the new size with its first question, so nothing is announced. The guest's driver has the source's.
+
+**Fix.** None has been tried. QEMU passes an announcement on only if the size differs from its own copy, so the target would have to
+be shown the old size first.
+
+**Test.** `test_a_guest_is_told_of_a_resize_that_came_just_before_its_migration`, which is expected to fail.
+
+**Cost.** None.
+
+**Attacks.** None yet.
