@@ -83,10 +83,12 @@ def test_a_closed_file_can_be_written_while_the_array_unmaps_its_trim(cast):
     earlier = None
     for block in range(1, 7):
         trimmer.do("f = os.open('disk', os.O_RDWR); os.pwrite(f, b'y' * 4096, 0)")
-        stall = lab.san.fault("stall", host=host.name, op=["write_same", "unmap"], where="reply")
+        # It lets by the one command that the earlier stall holds.
+        stall = lab.san.fault("stall", host=host.name, op=["write_same", "unmap"], skip=int(block > 1))
         trimmer.do(f"fallocate(f, {PUNCH}, {block} * MiB, MiB)")
-        if earlier is not None:
+        if block > 1:
             lab.san.clear(earlier)
+        wait_until(lambda: host.counters()["blocks_freed"] == block, "the next turn")
         lab.san.wait_until_held()
         trimmer.do("os.close(f)")
         writer.do("f = os.open('disk', os.O_RDWR); os.pwrite(f, b'z' * 4096, 0); os.close(f)")
