@@ -8,10 +8,11 @@ returned the old size, filled with zeros.
 
 **Cause.** The next tenure's scrub zeroed the tail with no raise, and a change of writer no longer ends every view.
 
-**Fix.** A scrub of what an earlier tenure has left raises it first.
+**Fix.** A scrub of what an earlier tenure has left raises it first. An adoption raises it as it passes the lease on,
+since a raise of its own made a restart with 125 images 8 ms longer.
 
 **Test.** `test_a_peer_reads_no_zeros_after_a_truncate_that_was_cut_off`, in `tests/filesystem/test_ends_of_files.py`, reads zeros
-without the fix.
+without the fix. The adoption's raise has no test: no try showed zeros without it.
 
 **Cost.** A read and a compare-and-write for each such scrub.
 

@@ -34,8 +34,10 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
               }),
       touching_(session_.runtime()),
       grown_(session_.runtime()),
-      // An earlier tenure's truncate may have been cut off before its raise.
-      may_be_viewed_longer_(may_have_data_beyond_its_end(root.page)),
+      // An earlier tenure's truncate may have been cut off before its raise. Adoption makes its
+      // own.
+      may_be_viewed_longer_(may_have_data_beyond_its_end(root.page) &&
+                            !was_changed_in(root.page, tenure)),
       is_marked_as_changed_(was_changed_in(root.page, tenure)),
       scrub_due_(may_have_data_beyond_its_end(root.page)),
       keeps_reservation_(is_marked_as_changed_) {}

@@ -25,6 +25,7 @@ Task<Status> pass_lease(ImageContext& context, FileId file, Incarnation from, In
                        guard("reader_is_adopted");
     const bool is_named = next.successor == from && guard("handoff_name_is_adopted");
     if (writes) next.writer = to;
+    if (writes) ++next.reuse_count;  // the scrub that follows may finish a truncate
     if (reads) {
       next.readers[from.slot.value] = 0;
       next.readers[to.slot.value] = reader_mark(to.number);
