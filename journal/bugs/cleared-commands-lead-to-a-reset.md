@@ -13,4 +13,4 @@ login was given up after 5 s, and its path passed for failed.
 
 **Cost.** With no verdict, a path that dies just after such a notice holds its writes for 30 to 60 s.
 
-**Attacks.** None yet.
+**Attacks.** Its mutation fails at seed 2. The change was read, and not tried on real processes.

@@ -13,4 +13,5 @@ The first was migrated, and overwrote that.
 
 **Cost.** As after a takeover, a new QEMU on such an image is refused if another guest writes it first.
 
-**Attacks.** None yet.
+**Attacks.** The stopped host also came back before the early target started, and the newer disk was kept. That was one run,
+with locks.

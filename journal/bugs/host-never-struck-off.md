@@ -20,4 +20,6 @@ slot can outlast that of a later life which crashed, and would then let a stale 
 
 **Cost.** A read of the slots and a compare-and-write for each such lease, once. A heartbeat before a release under a living guest.
 
-**Attacks.** None yet.
+**Attacks.** A host was stopped or killed under a QEMU and came back; in three such cases that QEMU could not migrate over a
+newer disk. But one whose file export was forced off can, with locks or without, as it could before this fix: only a socket's
+guest counts as stopped then.

@@ -13,4 +13,5 @@ thread for each user without the fix.
 
 **Cost.** None was measured.
 
-**Attacks.** None yet.
+**Attacks.** Its test passes, and counts 500 new threads without the fix. The pool was read for a lost wake-up, and none was
+found. No new load was tried.

@@ -15,4 +15,5 @@ hangs without the fix. The unmap has no test.
 
 **Cost.** Up to 50 more reads a second while those reads are late.
 
-**Attacks.** None yet.
+**Attacks.** Its test was run again, and passes. The code was read for a waiter that starves, and none was found. No new
+fault was tried.

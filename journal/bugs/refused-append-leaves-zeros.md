@@ -18,4 +18,6 @@ file too long without the fix.
 **Cost.** The next growth locks the whole file and zeroes that range, and fails if the array refuses that too. If the
 zeroing fails at the close, the next writer frees whatever lies beyond the end, a reservation included.
 
-**Attacks.** None yet.
+**Attacks.** After a refused append of a MiB, with and without a reservation, the daemon was killed or restarted, the host
+was taken over, or the file was closed, shrunk or preallocated. In all 12 cases the size stayed, and later growth showed
+nothing of that append.

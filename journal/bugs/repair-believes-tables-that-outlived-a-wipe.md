@@ -15,4 +15,4 @@ another volume's records and none of this one's.
 
 **Cost.** If another volume's slots were copied over all of the right ones, they must be zeroed by hand before a repair.
 
-**Attacks.** None yet.
+**Attacks.** Its test was run again, and passes. The change was read, and no other damage was tried.

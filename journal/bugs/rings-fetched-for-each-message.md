@@ -14,4 +14,4 @@ worker's wake-ups, which are too many without the fix.
 **Cost.** The other rings go on taking requests while one stops. On a full volume a write that they take meanwhile fails at
 once, as those that were already waiting do.
 
-**Attacks.** None yet.
+**Attacks.** Its test passes, and counts 2,496 sleeps without the fix. The change was read. No migration was timed.

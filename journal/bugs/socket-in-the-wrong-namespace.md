@@ -14,4 +14,5 @@ export without the fix.
 
 **Cost.** None. The links of a stranger's process are still refused.
 
-**Attacks.** None yet.
+**Attacks.** Its test passes, and fails without the fix. The change was read: a link in `/proc` must still be root's or the
+daemon's. Nothing else was tried.

@@ -16,4 +16,4 @@ nothing on the LUN tells of that guest. Only a write to the lease at each such o
 **Cost.** A compare-and-write for each such disk. Such a QEMU that is stopped keeps the image's rightful guest from migrating, until it
 is ended or resumed.
 
-**Attacks.** None yet.
+**Attacks.** The change and its test were only read.

@@ -17,4 +17,4 @@ fails it gives an error in place of a verdict.
 
 **Cost.** Both runs may end with an error. After a killed run, an unfit LUN gets its verdict only at the second try.
 
-**Attacks.** None yet.
+**Attacks.** The change and its tests were only read.

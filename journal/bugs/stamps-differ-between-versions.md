@@ -13,4 +13,4 @@ A rightful guest lost its disk. Fixed. Found by a tester.
 
 **Cost.** Such a guest can still be refused if `atsfs upgrade` comes during its switchover.
 
-**Attacks.** None yet.
+**Attacks.** The change was only read. No guest was migrated between versions.

@@ -19,4 +19,6 @@ old view made that fail at will.
 and 64 KiB of journal. Reads of one file that come together share them, and wait together if they are late. It has not been
 measured.
 
-**Attacks.** None yet.
+**Attacks.** A peer read each of 300 first writes at once, and two hosts grew and cut one file in 150 turns under a lock:
+nothing was old. The cost shows: with 2 ms added to the array's reads, one reader got 80 small reads a second where it had
+170, and 69 for 134 beside a busy writer, in one run on a loaded machine.

@@ -18,4 +18,4 @@ refusal without the fix. In `tests/known/test_known_tenants.py`, `test_a_daemon_
 
 **Cost.** Such a user can put off an upgrade until their mount is ended.
 
-**Attacks.** None yet.
+**Attacks.** The test of the refused restart was run again, and passes. Otherwise the change was only read.

@@ -13,4 +13,4 @@ backup, the source's first write failed.
 
 **Cost.** A backing image that is named by mistake is not locked for the target. The name must be given before the target starts.
 
-**Attacks.** None yet.
+**Attacks.** The change and its test were only read.

@@ -12,4 +12,4 @@ Broken: that a second mount on a directory is refused. Fixed. Found by a tester,
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Its test was run again, and passes. The change was read, and no other race was tried.
