@@ -40,13 +40,18 @@ class LyingPath final : public Path {
   Lie lie_;
 };
 
-Report run(DeviceRig& rig, Options options = {}, const Lie& lie = {}, bool stable_isid = true) {
+Result<Report> attempt(DeviceRig& rig, Options options, const Lie& lie = {},
+                       bool stable_isid = true) {
   uint64_t logins = 0;
   auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
     san::Nexus nexus{fmt::format("iqn:qualify:{}", identity), stable_isid ? 1 : ++logins};
     return std::make_unique<LyingPath>(rig, nexus, lie);
   };
-  return rig.world.run(qualify(rig.world, make_path, options)).value();
+  return rig.world.run(qualify(rig.world, make_path, options));
+}
+
+Report run(DeviceRig& rig, Options options = {}, const Lie& lie = {}, bool stable_isid = true) {
+  return attempt(rig, options, lie, stable_isid).value();
 }
 
 std::vector<std::string> failures(const Report& report) {
@@ -278,10 +283,12 @@ TEST(Qualify, OnlyReadsALunThatIsInUse) {
   expect_guarded("qualify_spares_a_lun_in_use", [] {
     DeviceRig rig;
     ATSFS_ASSERT(rig.world.run(rig.open("alpha").register_key(rig.key_of(1))));
-    Report report = run(rig, {.force = true});
-    return report.verdict() == Verdict::not_tested &&
-           rig.count("qualify", san::Operation::write) == 0 &&
-           rig.count("qualify", san::Operation::reserve_out) == 0;
+    const Result<Report> report = attempt(rig, {.force = true});
+    const bool has_only_read = rig.count("qualify", san::Operation::write) == 0 &&
+                               rig.count("qualify", san::Operation::compare_and_write) == 0 &&
+                               rig.count("qualify", san::Operation::reserve_out) == 0;
+    EXPECT_EQ(report && report->verdict() == Verdict::not_tested, has_only_read);
+    return has_only_read;
   });
 }
 
