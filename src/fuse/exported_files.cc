@@ -48,6 +48,7 @@ Task<> ExportedFiles::remove(ConnectionNumber number) {
 Task<> ExportedFiles::forget(ConnectionNumber number) {
   const uint64_t root = Nodes::root_of(number);
   for (Opening* opening : filesystem_->files.openings_on(root, filesystem_->nodes.file_of(root))) {
+    if (filesystem_->files.is_guests(*opening)) opening->handle->strand();
     (void)co_await filesystem_->files.drop(*opening);  // nobody is left to tell
   }
   filesystem_->kept.erase(Shelf::greeting, number.value);

@@ -400,6 +400,25 @@ def test_a_guest_whose_export_was_forced_off_is_not_served_a_newer_disk(cast):
     assert peek(host.mount / "disk") == b"B"
 
 
+@pytest.mark.parametrize("locking", ["on", "off"])
+def test_a_guest_whose_file_export_was_forced_off_cannot_be_migrated_over_a_newer_disk(cast, locking):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    exports = [host.directory / "file" for host in lab.hosts]
+    lab.atsfs("export", here, "--file", exports[0])
+    stale = writing(cast.qemu(blockdev(exports[0], locking=locking)))
+    lab.atsfs("unexport", here, "--force")
+    time.sleep(3)
+    writing(cast.qemu(blockdev(there, locking=locking)), "B").quit()
+    time.sleep(1)
+    lab.atsfs("export", third, "--file", exports[2])
+    target = cast.target(blockdev(exports[2], locking=locking))
+    has_arrived = target.status() == "inmigrate" and stale.migrates_to(target)
+    if has_arrived and comes_true(lambda: target.status() == "running", 5):
+        target.writes("C", MiB)
+    assert peek(third, MiB) == b"B", "the stale guest wrote over the newer disk"
+
+
 def test_nor_is_it_served_another_image(cast):
     lab = cast.lab(hosts=1)
     host = lab.hosts[0]
