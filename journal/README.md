@@ -148,6 +148,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with dead mounts, late keepers and two operators at once](reviews/changed-tests-operators.md)
 - [The tests that changed with peers' reads, waiting writes and resizes](reviews/changed-tests-readers.md)
 - [The tests that changed with the fixes of fixes](reviews/changed-tests-second-round.md)
+- [The tests that changed last](reviews/changed-tests-last.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)
 - [The third independent check](reviews/third-check.md)

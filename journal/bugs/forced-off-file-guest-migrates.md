@@ -13,4 +13,4 @@ target wrote over that.
 
 **Cost.** That of any stale guest: the image takes no migration while it may live.
 
-**Attacks.** None yet. By reading, a restart of the daemon may forget a guest that was forced off. That was not run.
+**Attacks.** A file export's guest stayed out after a restart, a kill, and a stop and a start. [A socket's did not](restart-forgets-a-forced-off-guest.md).
