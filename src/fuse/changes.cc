@@ -213,8 +213,12 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
             co_await is_trusted_in_turn(filesystem, opening, request.id, offset, may_append));
   const uint64_t end = offset + total_bytes(from);
   const uint64_t true_end = std::max(opening.handle->size(), file.growing_to);
-  // If an earlier daemon has admitted it, it may have moved the end itself.
-  const bool was_admitted = request.note.is_admitted && guard("admitted_write_is_not_judged_again");
+  // If an earlier daemon has admitted it, it may have moved the end itself. If it has not, its
+  // place was kept only in that daemon's memory, and another append may have had it since.
+  if (!file.size_before_writes) file.size_before_writes = opening.handle->size();
+  const bool has_lost_its_place = request.note.inheritances > 0 && end > *file.size_before_writes;
+  const bool was_admitted = request.note.is_admitted && !has_lost_its_place &&
+                            guard("admitted_write_is_not_judged_again");
   if (!is_trusted && !was_admitted) {
     Node& node = filesystem.nodes.at(opening.node());
     const Change change = write_of(offset, from);

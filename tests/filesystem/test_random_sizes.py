@@ -122,9 +122,9 @@ class Run:
         self.scene.resume()
         assert {kernels_size(descriptor) for descriptor in self.descriptors} == {len(self.model)}
 
-    def crowd(self, _):
+    def crowd(self, _, chance_of_a_restart=0.25):
         """All append at once, beside a reader and perhaps a restart."""
-        restarts = self.random.random() < 0.25
+        restarts = self.random.random() < chance_of_a_restart
         # With no daemon, a child would never get past the closing of its descriptors.
         manners = ["sync"] * 5 + ["seek"] * 2 + ([] if restarts else ["aio", "fail"])
 
@@ -179,3 +179,15 @@ def test_random_calls_agree_with_a_model(make_lab, seed):
         finally:
             run.close_all()
     assert scene.theirs.read_bytes() == run.model
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("ATSFS_SEEDS", 4))))
+def test_no_append_of_a_crowd_is_lost_in_a_restart(make_lab, seed):
+    scene = Scene(make_lab(hosts=2, size="4G", grace="60s", stale_window="60s", latency="200us"))
+    with scene.restarter() as restart_daemon:
+        run = Run(scene, restart_daemon, seed)
+        try:
+            for _ in range(25):
+                run.crowd(None, chance_of_a_restart=1)
+        finally:
+            run.close_all()
