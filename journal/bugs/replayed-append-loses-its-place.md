@@ -1,6 +1,6 @@
 # An append that a restart had cut off landed on another
 
-An acknowledged append was lost. Fixed. Found by `test_random_calls_agree_with_a_model`, in a whole run, and once in eight repeats.
+An acknowledged append was lost. Fixed, except for held exports. Found by `test_random_calls_agree_with_a_model`, in a whole run, and once in eight repeats.
 
 **How it showed.** Four descriptors appended through the mount and a file export while the daemon was killed and started again. One record was missing.
 
@@ -14,4 +14,5 @@ Two restarts within the life of one append could still confuse that, by reading.
 
 **Cost.** Such an append, or a write past the end of an old inode, may get `EINTR` or `EBUSY` as it would have without the restart.
 
-**Attacks.** None yet.
+**Attacks.** Appends through two exports with `--hold`, with an eviction, a restart and a resume, still landed on each other in 6 files of 12. By reading,
+`Connection::hold` zeroes the count by which a write is known to be inherited. That is open, and no fix was tried. No append was seen twice.

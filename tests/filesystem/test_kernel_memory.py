@@ -49,6 +49,8 @@ def file(lab):
     """A new file of eight bytes, as the other host sees it."""
     path = lab.hosts[1].mount / f"file{next(_numbers)}"
     path.write_bytes(b"AAAAAAAA")
+    # The release follows the close. A target that opened before it would be refused after a change.
+    wait_until(lambda: lab.json("ls", path)["files"][0]["holder"] is None, "the release")
     return path
 
 
