@@ -118,8 +118,8 @@ class KernelHost:
         """Polls from outside, so that the shell is free to show the log if this fails."""
         wait_until(lambda: self.attempt(f"sleep 0.2; {condition}")[0] == 0, condition, 120)
 
-    def json(self, command, target):
-        return json.loads(self.attempt(f"atsfs {command} {target} --json 2>> /tmp/tools")[1])
+    def json(self, command, target, **patience):
+        return json.loads(self.attempt(f"atsfs {command} {target} --json 2>> /tmp/tools", **patience)[1])
 
     def wait_for_paths(self, usable):
         def paths():

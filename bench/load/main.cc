@@ -24,10 +24,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ImagePlan, address, start, id, w
                                                 fresh_blocks, holes_of, fresh_at, sequential)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskPlan, address, threads, queues, queue_depth,
                                                 switch_cache_on, sealed_memory)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamPlan, images, rate, burst, depth, limit,
-                                                reads, overwrites, first_writes, blind_reads,
-                                                discards, flushed, first_write_bytes, blind_offset,
-                                                blind_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamPlan, images, rate, burst, max_in_flight,
+                                                depth, limit, reads, overwrites, first_writes,
+                                                blind_reads, discards, flushed, first_write_bytes,
+                                                blind_offset, blind_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Second, count_by_nanoseconds, missed)
 
 namespace {

@@ -5,7 +5,6 @@
 namespace atsfs::bench {
 namespace {
 
-constexpr size_t max_in_flight = 4096;
 constexpr Duration burst_length = 200ms;
 enum Kind : size_t { read, overwrite, first_write, blind_read, discard };
 
@@ -47,7 +46,7 @@ Task<> Stream::send_at_rate(Instant end) {
   for (Instant due = next_arrival(start_); due < end && may_send(); due = next_arrival(due)) {
     Duration early = due - runtime_.now();
     if (early > 0s) co_await runtime_.sleep(early);
-    if (requests_.running() < max_in_flight) {
+    if (requests_.running() < plan_.max_in_flight) {
       requests_.spawn(timed_request(due));
     } else {
       ++second_of(due).missed;

@@ -15,9 +15,10 @@
 namespace atsfs::bench {
 
 struct StreamPlan {
-  std::vector<size_t> images;  // the nth gets 1/n of the first one's traffic
-  double rate = 0;             // requests a second, outside bursts
-  double burst = 1;            // the rate is this many times higher for a part of each second
+  std::vector<size_t> images;   // the nth gets 1/n of the first one's traffic
+  double rate = 0;              // requests a second, outside bursts
+  double burst = 1;             // the rate is this many times higher for a part of each second
+  size_t max_in_flight = 4096;  // at a rate; what is due beyond that is never sent
   uint32_t depth = 0;
   uint64_t limit = 0;  // ends the stream early; 0 is none
   double reads = 0, overwrites = 0, first_writes = 0, blind_reads = 0, discards = 0;  // weights

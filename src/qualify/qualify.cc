@@ -36,14 +36,20 @@ constexpr Check checks[] = {
     {"registrations", check_registrations, true, false},
 };
 
-// Cuts every session if the array leaves `step` waiting.
+// Cuts every session if the array leaves `step` waiting. A window that is slow to fill or to read
+// is no such wait.
 template <typename T>
 Task<Result<T>> within_limit(Trial& trial, Task<Result<T>> step) {
   bool overdue = false;
-  TimerId timer = trial.runtime.schedule(step_limit, [&] {
-    overdue = true;
-    trial.disconnect_all();
-  });
+  TimerId timer;
+  const std::function<void()> look = [&] {
+    const Duration left =
+        trial.judge ? trial.judge->moved_data_at() + step_limit - trial.runtime.now() : 0s;
+    overdue = left <= 0s;
+    if (overdue) return trial.disconnect_all();
+    timer = trial.runtime.schedule(left, look);
+  };
+  timer = trial.runtime.schedule(step_limit, look);
   Result<T> result = co_await step;
   trial.runtime.cancel(timer);
   if (overdue) co_return fail(Code::not_ready, "no answer within {}", format_duration(step_limit));

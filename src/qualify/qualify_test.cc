@@ -78,6 +78,33 @@ TEST(Qualify, PassesSoundArraysAndLeavesNoTrace) {
   }
 }
 
+// Its window then takes over two minutes to fill, although every command is answered in 0.3 s.
+TEST(Qualify, PassesASoundArrayBehindASlowLink) {
+  DeviceRig rig({.bytes = GiB});
+  rig.array.intercept([&](const san::CommandView& command) {
+    if (command.operation != san::Operation::write || !command.nexus.initiator.ends_with(":0")) {
+      return san::Treatment{};
+    }
+    rig.world.schedule(300ms, [&, id = command.id] { rig.array.release(id); });
+    return san::Treatment{san::Effect::hold_in_fabric};
+  });
+  const Report report = run(rig);
+  EXPECT_THAT(failures(report), IsEmpty());
+  EXPECT_EQ(report.verdict(), Verdict::passed);
+}
+
+TEST(Qualify, GivesUpOnAnArrayThatFallsSilentInTheMidstOfTheWindow) {
+  DeviceRig rig({.bytes = GiB});
+  int writes = 0;
+  rig.array.intercept([&](const san::CommandView& command) {
+    const bool is_held = command.operation == san::Operation::write && ++writes == 100;
+    return is_held ? san::Treatment{san::Effect::hold_in_fabric} : san::Treatment{};
+  });
+  const Instant start = rig.world.now();
+  EXPECT_THAT(failures(run(rig)), ElementsAre("zeroing"));
+  EXPECT_LT(rig.world.now() - start, 3min);
+}
+
 TEST(Qualify, PassesAnArrayWithTheHabitsOfScst) {
   for (auto wait : {san::LoginWait::commands, san::LoginWait::medium_access}) {
     DeviceRig rig({.login_wait = wait,

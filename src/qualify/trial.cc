@@ -25,6 +25,7 @@ Task<Status> Initiator::write(Sector first, const Bytes& bytes) {
         as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
     Reply reply = co_await send(scsi::write(first + done / sector_bytes, {&piece, 1}));
     CO_TRY(scsi::to_status(reply, "write"));
+    moved_data_at_ = runtime_.now();
   }
   co_return ok();
 }
@@ -40,6 +41,7 @@ Task<Result<Bytes>> Initiator::read(Extent extent) {
         as_iovec(std::span(bytes).subspan(done, std::min(step_bytes, bytes.size() - done)));
     Reply reply = co_await send(scsi::read(extent.first + done / sector_bytes, {&piece, 1}));
     CO_TRY(scsi::to_status(reply, "read"));
+    moved_data_at_ = runtime_.now();
   }
   co_return bytes;
 }

@@ -23,6 +23,8 @@ class Initiator {
   Task<Status> write(Sector first, const Bytes& bytes);
   Task<Status> fill(Extent extent, uint8_t value);
   Task<Result<Bytes>> read(Extent extent);
+  // When it last finished a piece of a write or read.
+  Instant moved_data_at() const { return moved_data_at_; }
   Task<Result<bool>> compare_and_write(Sector sector, SectorBytes expected, SectorBytes desired,
                                        bool force_unit_access);
 
@@ -41,6 +43,7 @@ class Initiator {
 
   Runtime& runtime_;
   std::unique_ptr<Path> path_;
+  Instant moved_data_at_{};
 };
 
 struct Trial {

@@ -10,6 +10,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include "base/hooks.h"
 #include "tests/support/memory_disk.h"
 #include "vhost/connection.h"
 
@@ -160,6 +161,8 @@ class Attack {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static atsfs::EventLoop loop;
   spdlog::set_level(spdlog::level::off);
+  // A thread for each descriptor that is closed would take most of the time, under the sanitizer.
+  atsfs::remove_guard("strangers_things_go_on_a_thread");
   FuzzedDataProvider input(data, size);
   atsfs::vhost::Attack(loop, input).play();
   return 0;

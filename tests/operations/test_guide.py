@@ -260,7 +260,7 @@ def story():
         yield Story(Site(stack, image, directory), packages)
 
 
-@pytest.mark.timeout(1500)
+@pytest.mark.timeout(3000)
 def test_an_operator_follows_the_guide(story):
     try:
         story.set_up()

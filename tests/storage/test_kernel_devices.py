@@ -125,7 +125,7 @@ def pause_with_an_unflushed_write(lab, host):
 def test_from_qualify_to_check(boot, tmp_path):
     with San(tmp_path / "san", size="16G", portals=2) as san:
         host = boot(san.urls)
-        report = host.json("qualify", MAP)
+        report = host.json("qualify", MAP, timeout=600)  # some 300 MiB, through an emulated network
         checks = report["checks"].items()
         untested = {name for name, check in checks if check["verdict"] != "passed"}
         assert report["verdict"] == "passed"

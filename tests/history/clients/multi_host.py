@@ -79,6 +79,7 @@ class UnalignedWriter(MultiHostUser):
     image, and deletes it while it is still using it."""
 
     deleted = None
+    has_compared = False
 
     def use(self, path):
         values = ByteValues()
@@ -89,8 +90,9 @@ class UnalignedWriter(MultiHostUser):
         """Returns whether it is done with the image."""
         if path == self.deleted or len(values) > NO_VISIT_AFTER:
             return True
-        last = len(values) > LAST_VISIT_AT
-        deletes = last and self.choices.random() < 0.5
+        is_worn = len(values) > LAST_VISIT_AT
+        deletes = is_worn and self.choices.random() < 0.5 and not self.owes_a_copy()
+        last = is_worn or self.owes_a_copy()
         with ByteImage(mount, path, self.choices.choice([0, os.O_DIRECT]), values) as disk:
             io = ByteIo(disk, self.choices, self.settings.pace)
             io.take()
@@ -109,6 +111,11 @@ class UnalignedWriter(MultiHostUser):
         if last and not self.settings.fill:
             self.copy(path)
         return last
+
+    def owes_a_copy(self):
+        """A slow run can come near its end, well after the last fault, with none compared yet."""
+        is_late = self.clock.now() > self.settings.end - self.settings.calm * 2 / 3
+        return is_late and not self.has_compared and not self.settings.fill
 
     def copy(self, path):
         copy = f"{COPIES}/{os.path.basename(path)}"
@@ -131,6 +138,7 @@ class UnalignedWriter(MultiHostUser):
         with mount.recorder.request("compare", path=copy) as answer:
             try:
                 answer["result"] = "same" if content(copy) == content(path) else "different"
+                self.has_compared = True
             except FileNotFoundError:
                 answer["result"] = "missing"
 
