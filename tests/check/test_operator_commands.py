@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -193,6 +194,15 @@ def test_status_does_not_wait_for_a_stalled_array(make_lab):
     lab.san.clear(stall)
     assert result.returncode == 2
     assert json.loads(result.stdout)["warnings"][0]["code"] == "unreachable"
+
+
+def test_status_waits_for_an_array_that_answers_slowly(make_lab):
+    lab = make_lab(hosts=0)
+    lab.san.fault("slow", op="read", delay="500ms")
+    began = time.monotonic()
+    result = lab.atsfs("status", lab.url, "--timeout", "6s", "--json", check=False)
+    assert json.loads(result.stdout)["warnings"] == []
+    assert time.monotonic() - began > 6
 
 
 def test_status_on_a_host_that_is_cut_off_sends_nobody_to_mount_it(make_lab):

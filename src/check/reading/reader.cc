@@ -1,6 +1,7 @@
 #include "check/reading/reader.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/task_group.h"
 
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t parallel_reads = 16;
 constexpr uint64_t piece_sectors = MiB / sector_bytes;
 constexpr uint8_t unreadable_byte = 0xBD;
+
+std::atomic<uint64_t> answered_reads = 0;
 
 Task<Status> work_through(uint64_t& next, uint64_t count, const IndexedWork& work) {
   while (next < count) {
@@ -37,6 +40,7 @@ Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into)
   if (first.value + sectors <= device.info().sectors) {
     const iovec buffer = as_iovec(into);
     Status status = co_await device.read(first, {&buffer, 1}, Lane::background);
+    if (status) ++answered_reads;
     if (!failed_with(status, Code::io)) co_return status;
   }
   if (sectors == 1 || first.value >= device.info().sectors) {
@@ -47,6 +51,8 @@ Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into)
   CO_TRY(co_await read_sectors(device, first, into.first(half * sector_bytes)));
   co_return co_await read_sectors(device, first + half, into.subspan(half * sector_bytes));
 }
+
+uint64_t count_of_answered_reads() { return answered_reads; }
 
 bool is_unreadable(std::span<const uint8_t> sectors) {
   for (; !sectors.empty(); sectors = sectors.subspan(sector_bytes)) {

@@ -32,6 +32,7 @@ inline Extent all_xattrs(const Geometry& geometry) {
 }
 
 Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into);
+uint64_t count_of_answered_reads();  // of that function, in this process; any thread may ask
 bool is_unreadable(std::span<const uint8_t> sectors);  // any of them
 
 // Runs work(0) to work(count - 1), several at a time, and stops at the first failure.

@@ -254,11 +254,16 @@ int show_failure(const Options& options, const Target& target, std::string messa
   return int(Health::critical);
 }
 
-// A Device waits out any outage, and a monitor must not.
+// A Device waits out any outage, and a monitor must not. A LUN that answers slowly has none.
 template <typename Work>
 auto in_time(const Options& options, const Target& target, Deadline deadline, Work work) {
   auto done = std::async(std::launch::async, work);
-  if (done.wait_until(deadline) != std::future_status::timeout) return done.get();
+  for (uint64_t answers = 0; std::chrono::steady_clock::now() < deadline;) {
+    if (done.wait_for(20ms) != std::future_status::timeout) return done.get();
+    if (answers == check::count_of_answered_reads()) continue;
+    answers = check::count_of_answered_reads();
+    deadline = std::chrono::steady_clock::now() + options.timeout;
+  }
   const int code = show_failure(
       options, target,
       fmt::format("the LUN has not answered in {}", format_duration(options.timeout)),
@@ -288,7 +293,7 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_report_options(app, *options);
   add_duration_option(app, "--timeout", options->timeout,
-                      "Report the LUN as unreachable after this long (default 30s)");
+                      "Report the LUN as unreachable after this long with no answer (default 30s)");
   add_examples(app, {"atsfs status /mnt/vms", "atsfs status /mnt/vms --json --timeout 10s"});
   app.footer("Exits with 0 if all is well, 1 for a warning and 2 if it is critical.\n\n" +
              app.get_footer());
