@@ -1,6 +1,6 @@
 # A stalled `format` or `qualify` wrote over a volume that was made meanwhile
 
-Fixed, unless that volume has timed fencing. Found by the tester of the operator's tools.
+Fixed, unless a volume with timed fencing is made by force beside stalled checks. Found by the tester of the operator's tools.
 
 **How it showed.** The command found the LUN blank, and stalled. Another machine formatted, mounted and fsynced. The first then
 overwrote 2 MiB of data, or with `--skip-qualify` the whole volume.
@@ -9,14 +9,24 @@ overwrote 2 MiB of data, or with `--skip-qualify` the whole volume.
 
 **Fix.** Whenever `qualify` has registered it reads the keys, and takes its own back if one is no trial's. After each check it
 looks at the keys and at sector 0 again, and stops if they have changed; it restores nothing over another's volume. `format` stops
-if, once it has reserved the LUN, that has a key which it had not at first. Unless `--new-lun` is given, it also stops if sector 0
-has changed. From then on another format has to preempt it. A volume with timed fencing has no reservation, so nothing can stop a
-write that was already on its way, nor those that follow before the next look.
+if, once it has reserved the LUN, that has a key which it had not at first. It also stops if sector 0
+has changed. From then on another format has to preempt it.
+
+A volume with timed fencing has no reservation, so a format also sets a mark by compare-and-write (`src/volume/format_mark.h`).
+Another refuses at that or, with `--force`, takes it and waits as for a silent host; the first sends nothing unless it has just
+seen its own mark. `format` reads a trial's tag after it has set its mark, and a trial reads the mark after it has set its tag. A tag
+that lands late, in a volume, is taken back by compare-and-write; a guest could read it in that moment. Only the simulation's first
+format does without all this, which keeps its seeds as they were.
+
+Still open: a trial has no `Device` that could hold its writes back, and `--force` must get past the tag of one that was killed.
 
 **Test.** `Qualify.LeavesAloneAVolumeThatIsMadeWhileItIsStalled` and `Reformat.SparesAVolumeThatIsMadeWhileItIsStalled`. Without
-the fix the volume is overwritten. What stays open is `test_a_stalled_format_spares_a_volume_with_timed_fencing`.
+the fix the volume is overwritten. So it is in `test_a_stalled_format_spares_a_volume_with_timed_fencing`, the two
+tests after that, and `Reformat.SendsNothingMoreOnceAnotherFormatHasTakenItsPlace`. What stays open is
+`test_a_stalled_qualify_spares_a_volume_that_is_made_by_force`.
 
-**Cost.** A few more small commands. A foreign key that appears during `qualify` ends it with an error.
+**Cost.** A few more small commands. A foreign key that appears during `qualify` ends it with an error. Sector 2040 is
+in use, and after a format that was cut off, one for timed fencing waits for 15 s and the delay.
 
 **Attacks.** The first case is gone, and both tests fail with the fix taken out. Plain and forced formats still work with both
-kinds of fencing, and from timed fencing to reservations.
+kinds of fencing, and from timed fencing to reservations. None yet on the mark.

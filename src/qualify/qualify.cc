@@ -5,6 +5,7 @@
 #include "base/hooks.h"
 #include "device/paths/path_keys.h"
 #include "device/zeroing.h"
+#include "layout/marks.h"
 #include "layout/slot.h"
 #include "layout/superblock.h"
 #include "qualify/tag.h"
@@ -181,6 +182,8 @@ Task<Result<Tag>> survey(Trial& trial, Report& report) {
   CO_ASSIGN(Bytes head, co_await trial.judge->read({{0}, edge}));
   CO_ASSIGN(Bytes tail, co_await trial.judge->read({{trial.traits.sectors - edge}, edge}));
   trial.first_sector.assign(head.begin(), head.begin() + sector_bytes);
+  const auto mark = head.begin() + format_mark_address.value * sector_bytes;
+  trial.format_mark.assign(mark, mark + sector_bytes);
   // A volume with timed fencing has no keys, even while it is in use.
   const auto volume = decode_superblock(std::span(head).first(sector_bytes), Sector{0});
   if (volume || failed_with(volume, Code::unsupported) ||
@@ -200,9 +203,26 @@ Task<Result<Tag>> survey(Trial& trial, Report& report) {
   co_return tag;
 }
 
+// One that begins later finds the tag. A format clears its mark only after it has written sector 0.
+Task<bool> has_a_format_begun(Trial& trial) {
+  const auto mark = co_await trial.judge->read({format_mark_address, 1});
+  const auto first_sector = co_await trial.judge->read({{0}, 1});
+  co_return (mark && *mark != trial.format_mark) ||
+      (first_sector && *first_sector != trial.first_sector);
+}
+
+std::unexpected<Error> taken_meanwhile() {
+  return fail(Code::busy, "somebody else has begun to use the LUN, so the test has stopped");
+}
+
 // Returns the content of the window.
 Task<Result<Bytes>> begin(Trial& trial, Tag& tag) {
   CO_TRY(co_await tag.set(trial));
+  const bool is_late = co_await has_a_format_begun(trial);
+  if (is_late && guard("qualify_spares_a_lun_in_use")) {
+    co_await tag.withdraw(trial);
+    co_return taken_meanwhile();
+  }
   // Two LUNs may be alike in all that identify() reads, but only one has the tag.
   const uint32_t paths = std::max(trial.options.urls, trial.options.kernel_paths);
   for (uint32_t index = 1; index < paths; ++index) {
@@ -231,7 +251,7 @@ Task<Status> require_still_free(Trial& trial) {
   const bool is_taken = (keys && !std::ranges::all_of(*keys, is_trial_key)) ||
                         (first_sector && *first_sector != trial.first_sector);
   if (!is_taken || !guard("qualify_spares_a_lun_in_use")) co_return ok();
-  co_return fail(Code::busy, "somebody else has begun to use the LUN, so the test has stopped");
+  co_return taken_meanwhile();
 }
 
 Task<Status> restore_window(Trial& trial, const Bytes& content) {

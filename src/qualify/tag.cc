@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "layout/marks.h"
+
 namespace atsfs::qualify {
 namespace {
 
 // Then come the window that it uses, and a random number.
-constexpr std::string_view words = "atsfs qualify is testing this LUN";
+constexpr std::string_view words = trial_tag_words;
 constexpr Duration watch = 10s, watch_interval = 100ms;
 
 std::unexpected<Error> another_is_running() {
@@ -42,7 +44,7 @@ Task<Signs> look_for_signs(Trial& trial) {
 
 }  // namespace
 
-Sector Tag::address(const Trial& trial) { return {window(trial, false).first.value - 1}; }
+Sector Tag::address(const Trial& trial) { return trial_tag_address(trial.traits.sectors); }
 
 Extent Tag::window(const Trial& trial, bool is_the_other) {
   constexpr uint64_t mebibyte = MiB / sector_bytes;
@@ -87,6 +89,12 @@ Task<std::optional<bool>> Tag::is_seen_by(Trial& trial, Initiator& initiator) co
   const auto now = co_await read_sector(initiator, address(trial));
   if (!now) co_return std::nullopt;
   co_return *now == ours_;
+}
+
+Task<> Tag::withdraw(Trial& trial) {
+  (void)co_await trial.judge->compare_and_write(address(trial), ours_, found_, false);
+  (void)co_await trial.judge->send(scsi::synchronize_cache());
+  was_set_ = false;
 }
 
 // Only the first trial knows what the sector held, and it may put that back at any moment.

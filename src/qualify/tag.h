@@ -26,6 +26,8 @@ class Tag {
   // None if that path cannot read it.
   Task<std::optional<bool>> is_seen_by(Trial& trial, Initiator& initiator) const;
   Task<Status> take_off(Trial& trial) const;
+  // From a LUN that has become somebody else's, so that no write of theirs is lost.
+  Task<> withdraw(Trial& trial);
 
  private:
   SectorBytes found_{}, ours_{};

@@ -57,7 +57,7 @@ struct Trial {
   LunIdentity lun;
   LunTraits traits;
   Extent window;
-  Bytes first_sector;  // as the survey found it
+  Bytes first_sector, format_mark;  // as the survey found them
   scsi::Persistence persistence = scsi::Persistence::through_power_loss;
   bool preemption_drains = false;  // it has been shown to, with no reset
 

@@ -4,10 +4,12 @@
 
 #include "claim/fencing.h"
 #include "layout/file.h"
+#include "layout/marks.h"
 #include "layout/region.h"
 #include "layout/slot.h"
 #include "layout/unused.h"
 #include "volume/attach.h"
+#include "volume/format_mark.h"
 #include "volume/plan.h"
 
 namespace atsfs {
@@ -15,6 +17,8 @@ namespace {
 
 constexpr uint32_t records_per_write = 2048;
 constexpr uint64_t closely_searched_sectors = 64 * MiB / sector_bytes;
+constexpr uint64_t max_journal_sectors =
+    uint64_t(max_host_slots) * max_journal_capacity * journal_bytes_per_page / sector_bytes;
 constexpr uint64_t close_step_sectors = 64 * KiB / sector_bytes;
 
 // Every host beats at least once a second, and writes its slot again if that has been wiped.
@@ -138,7 +142,7 @@ Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions
 // What the LUN was like before it was judged. Any time may have passed since.
 struct FirstLook {
   std::vector<Key> keys;
-  // Only this shows a volume with timed fencing. None if the LUN is said to have had no hosts.
+  // Only this shows a volume with timed fencing. None if the format has no rival.
   std::optional<Bytes> first_sector;
 };
 
@@ -252,11 +256,11 @@ Task<Status> write_tables_of_files(HostSession& session) {
   co_return co_await group.join();
 }
 
-Task<Status> write_metadata(HostSession& session) {
+Task<Status> write_metadata(HostSession& session, bool has_a_mark) {
   const Geometry& geometry = session.geometry();
   // Journals are left alone: what they hold carries another volume's id.
-  const Extent tables[] = {{geometry.slot_table, geometry.journal_area - geometry.slot_table},
-                           tables_of(geometry)};
+  const Sector end = has_a_mark ? format_mark_address : geometry.journal_area;
+  const Extent tables[] = {{geometry.slot_table, end - geometry.slot_table}, tables_of(geometry)};
   CO_TRY(co_await session.zero(tables, Lane::data));
   CO_TRY(co_await write_tables_of_files(session));
 
@@ -283,6 +287,40 @@ Task<Status> write_metadata(HostSession& session) {
   co_return co_await session.flush(Lane::data);
 }
 
+Task<Status> replace_volume(HostSession& session, std::optional<Key> key, OldHosts hosts,
+                            bool has_a_mark) {
+  CO_TRY(co_await end_old_volume(session, key, hosts));
+  // Left among the new journals or blocks, they would bear out a backup of the old superblock.
+  const Extent old = hosts.tables, next = tables_of(session.geometry());
+  if (old.sectors > 0 && (old.first != next.first || old.sectors != next.sectors)) {
+    CO_TRY(co_await wipe(session, old));
+  }
+  co_return co_await write_metadata(session, has_a_mark);
+}
+
+std::unexpected<Error> somebody_is_at_work(std::string_view work) {
+  return fail(Code::exists,
+              "{} has begun on this LUN; wait for it or, if it has surely ended, give --force",
+              work);
+}
+
+Task<Status> refuse_a_trial(HostSession& session) {
+  const Sector address = trial_tag_address(session.device().info().sectors);
+  CO_ASSIGN(const Bytes tag, co_await session.read_table(address, 1, Lane::control));
+  if (!std::equal(trial_tag_words.begin(), trial_tag_words.end(), tag.begin())) co_return ok();
+  co_return somebody_is_at_work("a qualification");
+}
+
+// Another format may have come and gone since the first look, and cleared its mark.
+Task<Status> set_mark(HostSession& session, FormatMark& mark, const FirstLook& look, bool force) {
+  CO_ASSIGN(const bool is_set, co_await mark.set());
+  if (!is_set) co_return taken_meanwhile();
+  Status is_free = co_await require_same_start(session, look);
+  if (is_free && !force) is_free = co_await refuse_a_trial(session);
+  if (!is_free) (void)co_await mark.put_back();
+  co_return is_free;
+}
+
 }  // namespace
 
 Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, FormatOptions options) {
@@ -298,9 +336,9 @@ Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, Format
     }
     if (is_reserved) co_return remains_of_a_volume();
   }
-  // With timed fencing, and on a copy, only the records tell. Tables of any shape begin near the
-  // start, so one sector of each MiB that the new tables would take finds them. Those of a small
-  // volume may lie between two such, but each begins at a multiple of 64 KiB.
+  // With timed fencing, and on a copy, only the records tell. Each table begins at a multiple of
+  // 64 KiB: near the start, or after journals of a usual size. For a volume of 0.2, whose journals
+  // may have any size, it also looks at each MiB that the new tables would take.
   CO_ASSIGN(const auto next, plan_volume(runtime, options, device.info().sectors * sector_bytes));
   TaskGroup group(runtime);
   group.spawn(refuse_a_record(device, next.geometry.region_table));
@@ -309,6 +347,15 @@ Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, Format
   for (uint64_t at = 0; at < end; at += at < near_end ? close_step_sectors : block_sectors) {
     co_await group.wait_until_fewer_than(32);
     group.spawn(refuse_a_record(device, {at}));
+  }
+  Shape shape = next.superblock.shape;
+  for (uint64_t room = max_odd_journal_sectors; room <= max_journal_sectors;
+       room = usual_journal_sectors(room + 1)) {
+    shape.journal_sectors = uint32_t(room);
+    const Geometry other(0, shape);
+    if (other.region_table.value >= device.info().sectors) break;
+    co_await group.wait_until_fewer_than(32);
+    group.spawn(refuse_a_record(device, other.region_table));
   }
   co_return co_await group.join();
 }
@@ -328,8 +375,11 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   Result<OldHosts> allowed = OldHosts{};
   if (!volume) allowed = fail(volume.error());
   FirstLook look{keys.value_or(std::vector<Key>())};
-  if (allowed && !registered && !options.new_lun) {
+  FormatMark mark(session);
+  if (allowed && !options.has_no_rival) {
     CO_ASSIGN(look.first_sector, co_await read_first_sector(session));
+    CO_TRY(co_await mark.look());
+    if (mark.was_anothers() && !options.force) allowed = somebody_is_at_work("another format");
   }
   if (allowed) allowed = co_await check_overwrite(session, options, registered);
   if (!allowed && registered) (void)co_await device.unregister_key();
@@ -341,16 +391,18 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
     CO_TRY(co_await preempt_others(device, key));
   } else if (has_key) {
     CO_TRY(co_await take_reservation(session, key, look));
+  }
+  const std::optional<Key> own_key = has_key ? std::optional(key) : std::nullopt;
+  if (options.has_no_rival) {
+    CO_TRY(co_await replace_volume(session, own_key, *allowed, false));
   } else {
-    CO_TRY(co_await require_same_start(session, look));
+    const Status marked = co_await set_mark(session, mark, look, options.force);
+    if (!marked && has_key && !registered) (void)co_await device.release();
+    if (!marked && has_key) (void)co_await device.unregister_key();
+    CO_TRY(marked);
+    CO_TRY(co_await mark.hold_during(replace_volume(session, own_key, *allowed, true)));
+    CO_TRY(co_await mark.clear());
   }
-  CO_TRY(co_await end_old_volume(session, has_key ? std::optional(key) : std::nullopt, *allowed));
-  // Left among the new journals or blocks, they would bear out a backup of the old superblock.
-  const Extent old = allowed->tables, next = tables_of(session.geometry());
-  if (old.sectors > 0 && (old.first != next.first || old.sectors != next.sectors)) {
-    CO_TRY(co_await wipe(session, old));
-  }
-  CO_TRY(co_await write_metadata(session));
   if (registered && !keeps_a_reservation)
     CO_TRY(co_await device.release());  // the earlier volume's
   (void)co_await device.unregister_key();

@@ -14,6 +14,8 @@ struct FormatOptions {
   std::string label;
   bool force = false;    // overwrite data; never a volume that is in use
   bool new_lun = false;  // no host has ever written to it
+  // Nobody else can reach it, as in a simulation before it begins. No command line says so.
+  bool has_no_rival = false;
   // The LUN was not free for the checks. That will do only if the volume on it needed the same.
   bool could_not_be_tested = false;
   Duration stale_window = default_stale_window;

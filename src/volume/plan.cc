@@ -26,6 +26,7 @@ Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
   shape.journal_capacity = either(divide_up(options.journal_bytes, journal_bytes_per_page),
                                   std::clamp<uint64_t>(blocks / 256, 8, 8192));
   shape.make_room_for_journals();
+  shape.journal_sectors = uint32_t(usual_journal_sectors(shape.journal_sectors));
   shape.files = either(options.max_files, std::clamp<uint64_t>(blocks, 1024, max_file_count));
   shape.region_blocks = either(options.region_bytes / block_bytes,
                                std::clamp<uint64_t>(std::bit_floor(blocks / 1024), 4, 1024));
@@ -63,6 +64,12 @@ Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
 }
 
 }  // namespace
+
+uint64_t usual_journal_sectors(uint64_t least) {
+  constexpr uint64_t sizes_in_a_doubling = 32;
+  if (least <= max_odd_journal_sectors) return least;
+  return round_up(least, std::bit_floor(least) / sizes_in_a_doubling);
+}
 
 Result<VolumeDescription> plan_volume(Runtime& runtime, const FormatOptions& options,
                                       uint64_t lun_bytes) {

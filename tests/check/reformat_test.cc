@@ -153,7 +153,8 @@ TEST_P(Reformat, SparesAVolumeThatIsMadeWhileItIsStalled) {
   const auto stall = cluster.array().inject({san::Effect::hold_in_fabric, registration});
   TaskGroup format(cluster.world());
   FormatOptions late = options_for(false, false).format;
-  late.new_lun = !GetParam();  // so that only the keys can tell
+  late.new_lun = true;
+  late.has_no_rival = !GetParam();  // so that only the keys can tell
   format.spawn(format_volume(cluster.world(), slow, late));
   ASSERT_TRUE(cluster.world().run_until([&] { return !cluster.array().held().empty(); }, 1min));
   options.format.new_lun = true;
@@ -167,6 +168,34 @@ TEST_P(Reformat, SparesAVolumeThatIsMadeWhileItIsStalled) {
   cluster.array().peek(superblock_address, found);
   EXPECT_TRUE(found == made);
   EXPECT_EQ(cluster.array().reservations().registrations.size(), keys);
+}
+
+// It is cut off for longer than any write may take, and its device would send each one again.
+TEST_P(Reformat, SendsNothingMoreOnceAnotherFormatHasTakenItsPlace) {
+  sim::SimulatedCluster cluster(options_for(GetParam(), false));
+  TaskGroup format(cluster.world());
+  format.spawn(reformat(cluster, cluster.open_device("slow")));
+  SectorBytes found;
+  auto has_begun = [&] {
+    return cluster.array().peek(superblock_address, found), is_all_zeros(found);
+  };
+  ASSERT_TRUE(cluster.world().run_until(has_begun, 1min));
+  const auto outage = cluster.array().inject({san::Effect::cut_off, {.host = "slow"}});
+
+  FormatOptions timed = options_for(true, false).format;
+  Device& quick = cluster.open_device("quick");
+  EXPECT_TRUE(failed_with(cluster.run(format_volume(cluster.world(), quick, timed)), Code::exists));
+  timed.force = true;
+  must(cluster.run(format_volume(cluster.world(), cluster.open_device("forced"), timed)));
+  auto start_of_the_lun = [&] {
+    Bytes bytes(first_sector(cluster.geometry().first_data_block).value * sector_bytes);
+    cluster.array().peek(superblock_address, bytes);
+    return bytes;
+  };
+  const Bytes made = start_of_the_lun();
+  cluster.array().clear(outage);
+  EXPECT_FALSE(cluster.run(format.join()));
+  EXPECT_TRUE(start_of_the_lun() == made);
 }
 
 TEST(RemainsOfAVolume, AreFoundHoweverFewItsFiles) {

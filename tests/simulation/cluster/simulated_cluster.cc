@@ -76,7 +76,7 @@ void SimulatedCluster::format() {
     options_.format.drains_on = device.info().fingerprint;
   }
   FormatOptions first_format = options_.format;
-  first_format.new_lun = true;
+  first_format.new_lun = first_format.has_no_rival = true;
   require_setup(run(format_volume(world_, device, first_format)), "format");
   close_device(device);
   SectorBytes bytes;

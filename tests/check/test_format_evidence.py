@@ -1,0 +1,79 @@
+"""Where no reservation tells, `format` goes by what the LUN holds."""
+
+import subprocess
+
+import pytest
+from test_open_repair_issues import TIMED, atsfs, stranger_on
+
+from known_issues import expect, known_issue
+from processes import program
+from san import San
+
+MIDDLE = 1 << 20  # of 1 GiB, in sectors
+
+
+def begin(*arguments):
+    return subprocess.Popen([program("atsfs"), *arguments], stdin=subprocess.DEVNULL)
+
+
+def test_a_stalled_format_spares_a_volume_with_timed_fencing(tmp_path):
+    with San(tmp_path, size="1G") as san:
+        stall = san.fault("stall", op="write_same", count=1)
+        with begin("format", san.url, *TIMED) as slow:
+            san.wait_until_held()
+            quick = atsfs("format", san.url, *TIMED)
+            san.clear(stall)
+        assert "another format has begun" in quick.stderr and slow.returncode == 0
+
+
+def format_beside_a_stalled_qualify(san, op, sector, *options):
+    """Returns what the format said, and whether the middle of the LUN is as it was then."""
+    stall = san.fault("stall", op=op, sectors=f"{sector}+1", count=1)
+    with begin("qualify", san.url, "--fencing", "timed"):
+        san.wait_until_held()
+        quick = atsfs("format", san.url, *TIMED, *options)
+        with stranger_on(san.url) as stranger:
+            before = stranger.read(MIDDLE - 8, 16)
+        san.clear(stall)
+    with stranger_on(san.url) as stranger:
+        return quick, stranger.read(MIDDLE - 8, 16) == before
+
+
+def test_nor_is_one_made_under_a_stalled_qualify(tmp_path):
+    with San(tmp_path, size="1G") as san:
+        quick, _ = format_beside_a_stalled_qualify(san, "write", MIDDLE)
+        assert "a qualification has begun" in quick.stderr
+
+
+def test_a_qualify_that_stalls_before_its_tag_leaves_nothing_in_one(tmp_path):
+    with San(tmp_path, size="1G") as san:
+        quick, is_spared = format_beside_a_stalled_qualify(san, "compare_and_write", MIDDLE - 1)
+        assert quick.returncode == 0 and is_spared
+
+
+@known_issue("nothing holds back the writes of a qualification whose place has been taken")
+def test_a_stalled_qualify_spares_a_volume_that_is_made_by_force(tmp_path):
+    with San(tmp_path, size="1G") as san:
+        quick, is_spared = format_beside_a_stalled_qualify(san, "write", MIDDLE, "--force")
+        expect(quick.returncode != 0 or is_spared, "it has written into the volume")
+
+
+@pytest.mark.parametrize("journal", ["20M", "20488K", "200M"])
+def test_a_wiped_volume_of_two_files_and_odd_journals_is_not_formatted(tmp_path, journal):
+    with San(tmp_path, size="1G") as san:
+        shape = ["--max-files", "2", "--max-hosts", "4", "--journal-size", journal, "--max-size", "1G"]
+        assert atsfs("format", san.url, *TIMED, *shape).returncode == 0
+        with stranger_on(san.url) as stranger:
+            for sector in range(0, 4096, 8):
+                stranger.write(sector, bytes(4096), fua=True)
+        assert "what is left of one" in atsfs("format", san.url, *TIMED).stderr
+
+
+@known_issue("0.2 put its tables after journals of any size")
+def test_nor_is_one_that_an_older_atsfs_has_made(tmp_path):
+    with San(tmp_path / "model", size="1G") as model, San(tmp_path / "wiped", size="1G") as san:
+        assert atsfs("format", model.url, *TIMED).returncode == 0
+        with stranger_on(model.url) as source, stranger_on(san.url) as stranger:
+            for table in range(6):  # where they were after 81 MiB of journals
+                stranger.write(83 * 2048 - 1920 + 128 * table, source.read(0), fua=True)
+        expect(atsfs("format", san.url, *TIMED).returncode != 0, "it was destroyed with no --force")
