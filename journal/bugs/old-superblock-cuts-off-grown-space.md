@@ -9,7 +9,7 @@ was ignored.
 **Cause.** The repair believed the superblock over the maps, and a slot over its journal.
 
 **Fix.** If a map names a block past the end that is on the LUN, the repair takes in all that `grow` would. A slot whose journal
-shows a later life counts as damaged. Features and deadlines that were changed since the copy are not brought back.
+shows a later life counts as damaged. [Settings](restored-superblock-has-old-settings.md) are another matter.
 
 **Test.** `Repair.KeepsTheSpaceThatARestoredSuperblockDoesNotKnow` and `Repair.AppliesAJournalThatIsNewerThanARestoredSlot`.
 Without the fix data is missing.

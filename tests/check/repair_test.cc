@@ -177,6 +177,41 @@ TEST(Repair, SetsAsideAFileWithNoLeaseIfABlockHasLeaked) {
   expect_fate(scene, {.fate_of_a = Damage::Fate::moved});
 }
 
+// Its takeover may have skipped a change of size, which leaves no trace.
+TEST(Repair, SetsAsideAFileWithNoLeaseIfAnOlderAtsfsCanMountTheVolume) {
+  Scene scene;
+  scene.unmount_all();
+  const Features older = Features::released() - Features::of(Feature::stale_guests);
+  for (Sector address : {superblock_address, superblock_copy_address}) {
+    scene.edit<Superblock>(address, [&](Superblock& old) { old.features = older; });
+  }
+  for (SlotIndex slot; slot.value < scene.geometry().slot_count(); ++slot) {
+    scene.edit<SlotRecord>(scene.geometry().slot(slot),
+                           [&](SlotRecord& old) { old.features_in_use = older; });
+  }
+  for (FileId file : {root_directory, scene.dir, scene.a}) {
+    scene.garble(scene.geometry().lease(file.index));
+  }
+  must(scene.repair());
+  expect_fate(scene, {.fate_of_a = Damage::Fate::moved});
+}
+
+TEST(Repair, TakesNeitherVerdictNorFeaturesFromARestoredSuperblock) {
+  for (bool has_copy : {false, true}) {
+    Scene scene;
+    scene.unmount_all();
+    const Features used = scene.peek<Superblock>(superblock_address).features;
+    scene.edit<Superblock>(superblock_address, [](Superblock& old) {
+      old.features = Features::of_the_format();
+      old.drains_on = 7;
+    });
+    scene.wipe(has_copy ? scene.geometry().slot({3}) : superblock_copy_address);
+    must(scene.repair());
+    EXPECT_EQ(scene.peek<Superblock>(superblock_address).drains_on, 0u);
+    EXPECT_TRUE(scene.peek<Superblock>(superblock_address).features == used);
+  }
+}
+
 TEST(Repair, KeepsWhatAnIntactLeaseKnowsOfThePast) {
   for (bool loses_data : {false, true}) {
     Scene scene;

@@ -1,14 +1,16 @@
 """A repair goes by what the whole LUN shows, where the record that would say is lost or wrong."""
 
+import ctypes
 import os
+import struct
 
 import pytest
 from test_open_repair_issues import stranger_on
 
-from known_issues import expect, known_issue
 from mounted import MiB
 
 COPY = 2048
+FEATURES_OFFSET = 46  # docs/format.md
 
 
 def overwrite(lab, first, content):
@@ -56,9 +58,26 @@ def test_nor_is_one_whose_tables_have_outlived_a_format(make_lab):
     assert refuses_tables_that_outlived_a_format(make_lab, wiped=512)
 
 
-@known_issue("with no slot left, nothing says which of two volumes' tables are the later")
 def test_nor_is_it_if_the_slots_are_lost_too(make_lab):
-    expect(refuses_tables_that_outlived_a_format(make_lab, wiped=MiB), "the repair goes by the earlier volume")
+    assert refuses_tables_that_outlived_a_format(make_lab, wiped=MiB)
+
+
+def test_the_operator_can_say_which_of_two_volumes_is_the_later(make_lab):
+    """The earlier one's tables lie among the later one's journals."""
+    lab = make_lab(hosts=0, size="1G", stale_window="3s")
+    older = superblock_of(lab)
+    overwrite(lab, 0, bytes(2 * MiB))
+    lab.atsfs("format", lab.url, "--force", "--skip-qualify", "--stale-window", "3s", "--max-hosts", "2",
+              "--journal-size", "40M")
+    right = superblock_of(lab)
+    host = lab.add_host()
+    (host.mount / "image").write_text("data")
+    host.stop()
+    for superblock in (older, right):
+        overwrite(lab, 0, superblock.ljust(2 * MiB, b"\0"))
+        assert "--trust-superblock" in lab.atsfs("check", lab.url, "--repair", "--yes", check=False).stderr
+    lab.atsfs("check", lab.url, "--repair", "--yes", "--trust-superblock")
+    assert (host.start().mount / "image").read_text() == "data"
 
 
 def test_the_start_of_another_volume_is_mended_by_the_right_superblock(make_lab):
@@ -110,3 +129,42 @@ def test_a_directory_that_loses_lease_and_inode_keeps_its_generation(make_lab, t
             break
         directory.rmdir()
     assert place_of(directory) > (index, generation) and os.listxattr(directory) == []
+
+
+def test_no_upgrade_hides_that_an_older_atsfs_may_have_met_a_damaged_lease(make_lab):
+    lab = make_lab(hosts=1, size="1G", stale_window="3s", format_options=["--max-hosts", "1"])
+    host = lab.hosts[0]
+    (host.mount / "log").write_bytes(b"first")
+    host.stop()
+    lease = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"]
+    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    checksum.restype = ctypes.c_uint64
+    with stranger_on(lab.url) as stranger:
+        for sector in (0, COPY):  # as 0.2 made them
+            record = bytearray(stranger.read(sector))
+            record[FEATURES_OFFSET + 1] &= ~1
+            sealed = struct.pack("<Q", checksum(bytes(record[8:]), ctypes.c_size_t(504))) + record[8:]
+            stranger.write(sector, sealed, fua=True)
+        stranger.write(lease, bytes(512), fua=True)
+    assert "the lease of /log is damaged" in lab.atsfs("upgrade", lab.url, check=False).stderr
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    lab.atsfs("upgrade", lab.url)
+
+
+def test_ls_and_status_tell_of_a_lost_leaf(make_lab):
+    lab = make_lab(hosts=1, size="1G")
+    host = lab.hosts[0]
+    with open(host.mount / "image", "wb") as image:
+        os.pwrite(image.fileno(), b"data", 300 << 20)
+    host.stop()
+    sectors = [record["sector"] for record in lab.json("inspect", lab.url, "leaf", "/image", 300)["records"]]
+    with stranger_on(lab.url) as stranger:
+        pages = {sector: stranger.read(sector, 8) for sector in sectors}
+    for sector in sectors:
+        overwrite(lab, sector, bytes(4096))
+    with open(host.start().mount / "image", "rb") as image, pytest.raises(OSError):
+        os.pread(image.fileno(), 4, 300 << 20)
+    assert [lab.atsfs(command, host.mount, check=False).returncode for command in ("ls", "status")] == [1, 2]
+    for sector, page in pages.items():
+        overwrite(lab, sector, page)
+    lab.atsfs("ls", host.mount)

@@ -127,6 +127,13 @@ Reader Reader::grown() const {
   return reader;
 }
 
+Reader Reader::with(Features features, uint64_t drains_on) const {
+  Reader reader = *this;
+  reader.volume_.superblock.drains_on = drains_on;
+  reader.volume_.superblock.features = features;
+  return reader;
+}
+
 Task<Status> Reader::scan(Extent extent, SectorVisitor visit) const {
   IndexedWork work = [&](uint64_t piece) { return scan_piece(extent, piece, visit); };
   co_return co_await for_each_index(runtime(), divide_up(extent.sectors, piece_sectors), work);

@@ -53,12 +53,16 @@ class Reader {
   Reader grown() const;
   uint32_t regained_regions() const { return regained_regions_; }
 
+  // With other settings than its superblock has.
+  Reader with(Features features, uint64_t drains_on) const;
+
   // What is wrong with the superblock or its copy, if anything.
   struct Flaw {
     Sector address;
     std::string message;
   };
   const std::vector<Flaw>& flaws() const { return flaws_; }
+  bool has_its_copy() const { return flaws_.empty() || flaws_[0].address == superblock_address; }
 
   // Visits each sector once, in no fixed order.
   using SectorVisitor = std::function<void(Sector address, std::span<const uint8_t> bytes)>;

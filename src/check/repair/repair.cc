@@ -31,10 +31,33 @@ Task<Result<Wreck>> read_wreck(const Reader& reader) {
   co_return wreck;
 }
 
+Task<Result<VolumeDescription>> read_copy(const Reader& reader) {
+  SectorBytes bytes;
+  CO_TRY(co_await read_sectors(reader.device(), superblock_copy_address, bytes));
+  co_return decode_superblock(bytes, superblock_copy_address, Features{UINT32_MAX});
+}
+
+// Sector 0 may be from a backup. A verdict on draining may have been taken back since, and to do
+// without one costs only resets. Hosts have noted in their slots which features they used.
+Task<Result<Reader>> open_with_later_settings(Runtime& runtime, Device& device) {
+  CO_ASSIGN(const Reader reader, co_await Reader::open(runtime, device));
+  const auto copy = co_await read_copy(reader);
+  if (reader.has_its_copy()) CO_TRY(copy);
+  const uint64_t verdict = reader.superblock().drains_on;
+  const bool is_confirmed = reader.has_its_copy() && copy->superblock.drains_on == verdict;
+  CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
+  Features features = reader.superblock().features;
+  for (const Found<SlotRecord>& slot : registry.slots) {
+    if (slot) features = features | slot->record.features_in_use;
+  }
+  CO_TRY(require_features(features, Features::of_this_program()));
+  co_return reader.with(features, is_confirmed ? verdict : 0);
+}
+
 // A superblock that was restored from a backup may be older than a grow. Then the maps name blocks
 // that lie past its end and on the LUN, and the volume takes what a grow would.
 Task<Result<Reader>> open_all_of_it(Runtime& runtime, Device& device) {
-  CO_ASSIGN(const Reader reader, co_await Reader::open(runtime, device));
+  CO_ASSIGN(const Reader reader, co_await open_with_later_settings(runtime, device));
   const Reader grown = reader.grown();
   if (grown.regained_regions() == 0) co_return reader;
   CO_ASSIGN(const Wreck wreck, co_await read_wreck(grown));
@@ -55,6 +78,14 @@ Task<Result<Plan>> make_plan(const Reader& reader, const RepairOptions& options)
         format_size(regions * reader.geometry().region_blocks * block_bytes));
   }
   if (!reader.flaws().empty()) plan.say("write the superblock and its copy again");
+  if (!reader.has_its_copy()) {
+    plan.say(
+        "leave no verdict on draining, a grace of {} and a stale window of {}, since the "
+        "superblock may be an old one; if need be, repeat 'atsfs qualify --record-in' and 'atsfs "
+        "upgrade'",
+        format_duration(reader.superblock().grace()),
+        format_duration(reader.superblock().stale_window));
+  }
   if (reader.superblock().under_repair) plan.say("let hosts mount the volume again");
   CO_ASSIGN(Fates fates, co_await find_files(wreck));
   CO_TRY(mark_those_that_give_up(options, fates));
@@ -117,11 +148,45 @@ Task<Result<bool>> is_borne_out(const Reader& reader, const Geometry& geometry) 
   co_return census.own > census.foreign;
 }
 
-// An earlier volume's tables may survive in free blocks, but every format rewrites the slots.
-Task<Status> require_no_later_format(const Reader& reader) {
+// Tables of any shape lie within `reach`, and have a record at three multiples of 64 KiB in a row:
+// the first of the directories, the name buckets and the xattrs, or more of one of those.
+Task<Status> require_no_other_tables(const Reader& reader) {
+  constexpr uint64_t step = 3 * 64 * KiB / sector_bytes;
+  Shape largest{.host_slots = max_host_slots,
+                .journal_capacity = max_journal_capacity,
+                .files = max_file_count,
+                .max_regions = 1 << 24};
+  const Sector reach = first_sector(Geometry(0, largest.make_room_for_journals()).first_data_block);
+  std::optional<Sector> found;
+  Reader::SectorVisitor look = [&](Sector address, std::span<const uint8_t> bytes) {
+    const auto envelope = open_envelope(bytes);
+    if (envelope && envelope->address == address &&
+        envelope->volume_id != reader.geometry().volume_id) {
+      found = address;
+    }
+  };
+  IndexedWork work = [&](uint64_t index) { return reader.scan({{index * step}, 1}, look); };
+  const uint64_t steps = divide_up(std::min(reach.value, reader.device().info().sectors), step);
+  CO_TRY(co_await for_each_index(reader.runtime(), steps, work));
+  if (!found) co_return ok();
+  co_return fail(Code::damaged,
+                 "sector {} has a record of another volume, and nothing is left to say which of "
+                 "the two was made later; nothing was changed. Restore the superblock of the "
+                 "LUN's last format to sector 0. Only if this is surely that one, give "
+                 "--trust-superblock",
+                 *found);
+}
+
+// An earlier volume's tables may survive in free blocks, but every format rewrites the slots and
+// the superblock's copy.
+Task<Status> require_no_later_format(const Reader& reader, const RepairOptions& options) {
   const Extent slots{{any_slot_table}, most_slots};
   CO_ASSIGN(const Census census, co_await count_records(reader, reader.geometry(), slots));
-  if (census.own > 0 || census.foreign == 0) co_return ok();
+  if (census.own > 0) co_return ok();
+  if (census.foreign == 0) {
+    if (reader.has_its_copy() || options.trusts_superblock) co_return ok();
+    co_return co_await require_no_other_tables(reader);
+  }
   co_return fail(
       Code::damaged,
       "the host slots on this LUN are all of another volume than its superblock; nothing "
@@ -131,7 +196,7 @@ Task<Status> require_no_later_format(const Reader& reader) {
 }
 
 // By a superblock from the wrong backup, every record that is intact would count as damaged.
-Task<Status> require_own_superblock(const Reader& reader) {
+Task<Status> require_own_superblock(const Reader& reader, const RepairOptions& options) {
   CO_ASSIGN(const bool is_own, co_await is_borne_out(reader, reader.geometry()));
   if (!is_own) {
     co_return fail(Code::damaged,
@@ -140,7 +205,7 @@ Task<Status> require_own_superblock(const Reader& reader) {
                    "0, or zero that sector if the copy in sector {} is intact",
                    superblock_copy_address);
   }
-  CO_TRY(co_await require_no_later_format(reader));
+  CO_TRY(co_await require_no_later_format(reader, options));
   SectorBytes bytes;
   CO_TRY(co_await read_sectors(reader.device(), superblock_copy_address, bytes));
   const auto copy = decode_superblock(bytes, superblock_copy_address, Features{UINT32_MAX});
@@ -224,7 +289,7 @@ Task<Status> carry_out(const Reader& reader, Mark& mark, const Plan& plan) {
 Task<Status> repair_volume(Runtime& runtime, Device& device, Key key, RepairOptions options,
                            Approval approve) {
   CO_ASSIGN(const Reader reader, co_await open_all_of_it(runtime, device));
-  CO_TRY(co_await require_own_superblock(reader));
+  CO_TRY(co_await require_own_superblock(reader, options));
   CO_ASSIGN(const Registry silent, co_await require_silence(reader));
   CO_ASSIGN(const Plan shown, co_await make_plan(reader, options));
   if (shown.steps().empty()) co_return ok();

@@ -19,6 +19,8 @@ namespace atsfs::check {
 struct RepairOptions {
   // Paths or file numbers. These files lose every block that is mapped more than once.
   std::vector<std::string> give_up;
+  // It is of the LUN's last format, although only tables of two volumes are left to say so.
+  bool trusts_superblock = false;
 };
 
 // Gets one line for each step.

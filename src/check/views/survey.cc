@@ -86,9 +86,44 @@ FileView view_of(FileIndex index, const Catalog& catalog, const Registry& regist
   return file;
 }
 
-Task<Status> add_sizes(const Reader& reader, bool has_root, Records records, FileView& file) {
+// By the address of each one's first copy.
+using LostLeaves = std::set<Sector>;
+
+Task<Result<LostLeaves>> find_lost_leaves(const Reader& reader, const Root& root, Records records) {
+  LostLeaves lost;
+  for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
+    if (root.page.leaf_groups[stretch] == 0) continue;
+    CO_ASSIGN(const auto leaves, co_await read_leaves(reader, root, stretch, records));
+    for (const Leaf& leaf : leaves) {
+      if (leaf.mirror == Mirror::lost) lost.insert(leaf.address.copies[0]);
+    }
+  }
+  co_return lost;
+}
+
+// A leaf also looks lost if its map block has been freed since the journals were read.
+Task<Status> confirm_lost_leaves(const Reader& reader,
+                                 const std::map<FileView*, LostLeaves>& suspects) {
+  Journals journals(reader);
+  CO_TRY(co_await journals.begin());
+  CO_ASSIGN(const Catalog catalog, co_await Catalog::read(reader));
+  for (const auto& [file, before] : suspects) {
+    const CatalogEntry& entry = catalog.at(file->id.index);
+    if (!entry.is_linked() || catalog.id_of(file->id.index) != file->id) continue;
+    const Records records = journals.of_file(file->id.index, entry.lease);
+    CO_ASSIGN(const auto root, co_await read_root(reader, file->id, entry.has_root(), records));
+    CO_ASSIGN(const LostLeaves now, co_await find_lost_leaves(reader, root, records));
+    for (Sector leaf : now) file->is_damaged |= before.contains(leaf);
+  }
+  co_return ok();
+}
+
+Task<Status> add_map(const Reader& reader, bool has_root, Records records, FileView& file,
+                     std::map<FileView*, LostLeaves>& suspects) {
   if (file.kind == FileKind::directory) co_return ok();
   CO_ASSIGN(const auto root, co_await read_root(reader, file.id, has_root, records));
+  CO_ASSIGN(const LostLeaves lost, co_await find_lost_leaves(reader, root, records));
+  if (!lost.empty()) suspects[&file] = lost;
   file.is_damaged |= root.mirror == Mirror::lost;
   file.size = root.page.size;
   file.live_blocks = root.page.live_blocks;
@@ -166,12 +201,14 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
       files.push_back(view_of(index, catalog, registry));
     }
   }
+  std::map<FileView*, LostLeaves> suspects;
   IndexedWork work = [&](uint64_t position) {
     const FileIndex index = files[position].id.index;
-    return add_sizes(reader, catalog.at(index).has_root(),
-                     journals.of_file(index, catalog.at(index).lease), files[position]);
+    return add_map(reader, catalog.at(index).has_root(),
+                   journals.of_file(index, catalog.at(index).lease), files[position], suspects);
   };
   CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
+  if (!suspects.empty()) CO_TRY(co_await confirm_lost_leaves(reader, suspects));
   std::ranges::sort(files, {}, &FileView::path);
   co_return files;
 }

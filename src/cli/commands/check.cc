@@ -181,6 +181,13 @@ Action define(CLI::App& app) {
       ->type_name("FILE")
       ->allow_extra_args(false)
       ->needs(repair);
+  // It lets a repair go on after both superblocks and every slot were lost, on a LUN that still has
+  // an earlier volume's tables; there is nothing to measure. It is off because by that volume's
+  // superblock a repair writes over images. Give it once you are sure of the backup. See
+  // journal/bugs/repair-believes-tables-that-outlived-a-wipe.md.
+  app.add_flag("--trust-superblock", options->repair_options.trusts_superblock,
+               "Sector 0 is surely of the LUN's last format, although the repair cannot tell")
+      ->needs(repair);
   add_examples(app, {"atsfs check /mnt/vms",
                      "atsfs check iscsi://san/iqn.2027-01.com.example:vms/0 --repair"});
   app.footer("Exits with 0 only if the volume is consistent.\n\n" + app.get_footer());

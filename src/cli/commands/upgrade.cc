@@ -1,4 +1,6 @@
+#include "check/reading/catalog.h"
 #include "cli/command.h"
+#include "cli/report.h"
 #include "cli/target.h"
 #include "cluster/feature_switch.h"
 #include "volume/attach.h"
@@ -21,7 +23,22 @@ Task<Result<int>> switch_on(Volume& volume) {
   co_return report(switched_on);
 }
 
+// A takeover by 0.2 may have skipped the records of such a file. A repair reckons with that only on
+// a volume that 0.2 can still mount.
+Task<Result<int>> require_sound_leases(const check::Reader& reader) {
+  if (reader.superblock().features.has(Feature::stale_guests)) co_return 0;
+  CO_ASSIGN(const check::Catalog catalog, co_await check::Catalog::read(reader));
+  for (const auto& [index, entry] : catalog.files()) {
+    if (entry.lease) continue;
+    co_return fail(Code::damaged,
+                   "the lease of {} is damaged; run 'atsfs check --repair' before the upgrade",
+                   printable(catalog.path_of(index)));
+  }
+  co_return 0;
+}
+
 Result<int> upgrade(const std::string& target) {
+  TRY(report_on(target, require_sound_leases));
   if (is_device_url(target)) return as_member(target, switch_on);
   ASSIGN(const Json answer, call_daemon(target, {{"command", "upgrade"},
                                                  {"features", Features::of_this_program().bits}}));

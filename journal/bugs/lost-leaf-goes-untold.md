@@ -1,0 +1,17 @@
+# `ls` and `status` said nothing of a lost leaf page
+
+A wrong answer. Fixed. Found by a tester.
+
+**How it showed.** Part of an image gave EIO, and both commands exited with 0.
+
+**Cause.** They read only root pages.
+
+**Fix.** They read the leaves too. One counts as lost only if a second look, with the journals read anew, finds it so again: its map
+block may have been freed meanwhile. To ask the daemon would have told only of what that one host had met.
+
+**Test.** `test_ls_and_status_tell_of_a_lost_leaf` gets 0 from both without the fix.
+
+**Cost.** They read 128 KiB for each 16 GiB of an image that has any data, as `check` does, which takes 13 s on a full volume of
+200 TiB. Their own time there was not measured.
+
+**Attacks.** None yet.
