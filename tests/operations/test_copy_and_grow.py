@@ -113,6 +113,29 @@ def test_cp_does_not_replace_a_file_off_the_volume_that_is_open_for_writing(tmp_
     assert old.read_text() == "new"
 
 
+def test_cp_spares_a_file_off_the_volume_that_is_opened_just_before_the_rename(tmp_path):
+    new, old, trace = (tmp_path / name for name in ("new", "old", "trace"))
+    new.write_text("new")
+    old.write_text("old")
+    # The second link is the copy's, and comes between the last look and the rename.
+    stopping = ["strace", "-o", trace, "-e", "trace=linkat", "-e", "inject=linkat:signal=STOP:when=1"]
+    copy = [program("atsfs"), "cp", "--force", new, old]
+    with subprocess.Popen([*stopping, *copy], start_new_session=True, stderr=subprocess.PIPE, text=True) as copier:
+        try:
+            wait_until(lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text(), "the last look")
+            with opened(old) as writer:
+                os.killpg(copier.pid, signal.SIGCONT)
+                complaint = copier.stderr.read()
+                assert os.fstat(writer).st_nlink == 1
+                os.pwrite(writer, b"its", 0)
+        finally:
+            os.killpg(copier.pid, signal.SIGCONT)
+    kept, = tmp_path.glob("atsfs-replaced-*")
+    assert copier.returncode == 1 and kept.name in complaint and kept.read_text() == "its"
+    run(*copy)
+    assert list(tmp_path.glob("atsfs-replaced-*")) == [kept]
+
+
 @pytest.mark.parametrize("did_exist", [True, False])
 def test_cp_does_not_replace_a_file_that_comes_while_it_syncs(make_lab, tmp_path, did_exist):
     lab = make_lab(hosts=1)

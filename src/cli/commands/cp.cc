@@ -3,6 +3,8 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <random>
+
 #include "base/file_descriptor.h"
 #include "base/hooks.h"
 #include "cli/command.h"
@@ -149,24 +151,41 @@ Status copy_consistently(int from, int to, const Options& options) {
 }
 
 // Only the file that is held may lose its name. Off atsfs, nothing keeps out a writer with no lock.
+// So there it has a second name, until it is seen to have no writer although none can come any
+// more.
 Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& path) {
   const bool is_guarded = is_on_atsfs(held.number());
-  auto has_writer = [&] { return !is_guarded && is_open_for_writing(held.number()); };
-  auto last_look = [&]() -> Status {
+  const fs::path spare =
+      path.parent_path() / fmt::format("atsfs-replaced-{:08x}", std::random_device()());
+  bool has_spare_name = false;
+  auto is_held = [&](const fs::path& name) {
     struct stat old, named;
-    if (fstat(held.number(), &old) != 0 || stat(path.c_str(), &named) != 0 ||
-        old.st_ino != named.st_ino) {
+    return fstat(held.number(), &old) == 0 && stat(name.c_str(), &named) == 0 &&
+           old.st_ino == named.st_ino;
+  };
+  auto last_look = [&]() -> Status {
+    if (!is_held(path)) {
       return fail(Code::busy, "{} was moved or replaced meanwhile; look at it, and retry",
                   path.string());
     }
-    return has_writer() ? fail(being_written(path)) : ok();
+    if (is_guarded) return ok();
+    if (is_open_for_writing(held.number())) return fail(being_written(path));
+    has_spare_name = link(path.c_str(), spare.c_str()) == 0;
+    if (has_spare_name) return ok();
+    return fail_with_errno(Code::io,
+                           "remove {} first: to replace it safely takes a hard link, which failed",
+                           path.string());
   };
-  TRY(copy.commit(true, last_look));
-  if (!has_writer()) return ok();
-  return fail(Code::busy,
-              "{} was opened for writing just as it was replaced. Stop that program now: it has "
-              "the old file",
-              path.string());
+  const Status committed = copy.commit(true, last_look);
+  if (!has_spare_name) return committed;
+  if (!is_held(path) && is_open_for_writing(held.number())) {
+    return fail(Code::busy,
+                "{} was opened for writing just as it was replaced. That program has the old file, "
+                "which is now {}",
+                path.string(), spare.string());
+  }
+  unlink(spare.c_str());
+  return committed;
 }
 
 Result<int> run(const Options& options) {
