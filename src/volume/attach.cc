@@ -16,11 +16,9 @@ Task<Result<VolumeDescription>> read_superblock(Device& device, Sector address) 
   co_return decode_superblock(bytes, address);
 }
 
-// With timed fencing, nothing shows that the LUN has not been given to something else.
 bool may_stand_in(const VolumeDescription& copy, const VolumeOutline& last) {
-  return !copy.superblock.timed_fencing &&
-         last == VolumeOutline{copy.geometry.volume_id, copy.superblock.features,
-                               copy.geometry.regions};
+  return last.regions > 0 && copy.geometry.volume_id == last.volume_id &&
+         copy.superblock.features == last.features && copy.geometry.regions >= last.regions;
 }
 
 }  // namespace
@@ -36,6 +34,8 @@ Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline l
     if (copy && may_stand_in(*copy, last)) {
       volume = std::move(copy);
       volume->is_from_copy = true;
+      // The grow may have given up, and then no peer knows of the rest.
+      volume->geometry.regions = volume->superblock.shape.regions = last.regions;
     } else if (copy) {
       co_return fail(
           Code::damaged,

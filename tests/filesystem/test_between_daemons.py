@@ -15,6 +15,7 @@ from mounted import MiB, run
 from processes import ROOT, program, wait_until
 
 SAVE = "os.pwrite(f, b'A' * 4096, 0); os.fsync(f)"
+TIMED = ["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"]
 LOST = ("ENOTCONN", "ECONNABORTED")
 
 
@@ -97,6 +98,18 @@ def test_a_restart_outlasts_a_new_name_of_the_machine(cast):
     assert start_as("new") == "new"
 
 
+def test_a_host_mounts_although_its_last_directory_is_now_another_hosts(cast):
+    lab = cast.lab(hosts=1)
+    host, other = lab.hosts[0], Host("other", lab.url, lab.directory / "other")
+    host.stop()
+    other.mount, host.mount = host.mount, host.directory / "elsewhere"
+    lab.hosts.append(other)
+    other.start()
+    host.start(wait=False)
+    wait_until(lambda: not host.is_running() or host.is_mounted(), "it to mount or end")
+    assert host.is_running(), host.log_tail(1)
+
+
 def test_a_restart_outlasts_a_damaged_first_sector(cast):
     lab = cast.lab(hosts=1)
     host, = lab.hosts
@@ -109,10 +122,32 @@ def test_a_restart_outlasts_a_damaged_first_sector(cast):
     assert host.start(wait=False).wait_for_exit() == 1 and "its copy is intact" in host.log_tail(1)
 
 
-def test_a_restart_is_refused_if_the_copy_may_not_stand_in(cast):
-    lab = cast.lab(hosts=1, format_options=["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"],
-                   stale_window="10s")
+def test_a_crash_with_timed_fencing_outlasts_a_damaged_first_sector(cast):
+    lab = cast.lab(hosts=1, format_options=TIMED, stale_window="10s")
     host, = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    damage_first_sector(lab)
+    assert outlives_a_restart(host.kill_daemon(), guest)
+
+
+def test_a_restart_outlasts_a_damaged_first_sector_just_after_a_peers_grow(cast):
+    lab = cast.lab(hosts=2, stale_window="60s", mount_options=["--restart-wait", "60s"])
+    host, peer = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    host.kill_daemon()
+    lab.san.grow("32G")
+    lab.atsfs("grow", peer.mount)
+    damage_first_sector(lab)
+    assert outlives_a_restart(host, guest)
+
+
+def test_a_restart_is_refused_if_the_copy_may_not_stand_in(cast):
+    lab = cast.lab(hosts=0, format_options=TIMED, stale_window="1s")
+    earlier = lab.directory / "earlier"
+    run("qemu-img", "dd", "-f", "raw", "bs=512", "skip=2048", "count=2049", f"if={lab.url}", f"of={earlier}")
+    lab.atsfs("format", lab.url, "--force", "--skip-qualify", "--stale-window", "10s", *TIMED)
+    host = lab.add_host()
+    run("qemu-io", "-f", "raw", "-c", f"write -s {earlier} 1M 512", lab.url)
     damage_first_sector(lab)
     wait_until(lambda: "superblock is damaged" in lab.atsfs("restart", "--check", host.mount, check=False).stderr,
                "the refusal")
@@ -123,6 +158,7 @@ def test_a_restart_is_refused_if_the_copy_may_not_stand_in(cast):
 def test_no_restart_believes_a_copy_that_a_grow_has_left_ahead(cast):
     lab = cast.lab(hosts=1)
     host, = lab.hosts
+    blocks = os.statvfs(host.mount).f_blocks
     lab.san.grow("32G")
     stall = lab.san.fault("stall", op="compare_and_write", sectors="0+1")
     grow = subprocess.Popen([host.program, "grow", host.mount], stderr=subprocess.DEVNULL)
@@ -133,7 +169,7 @@ def test_no_restart_believes_a_copy_that_a_grow_has_left_ahead(cast):
     damage_first_sector(lab)
     lab.san.fault("drop", host=host.name)
     lab.san.clear(stall)
-    assert host.start(wait=False).wait_for_exit() == 1 and "its copy is intact" in host.log_tail(1)
+    assert os.statvfs(host.start().mount).f_blocks == blocks
 
 
 def test_a_mount_with_neither_daemon_nor_keeper_gives_errors(cast):

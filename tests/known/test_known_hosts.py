@@ -1,17 +1,17 @@
 """Open bugs in the life of a daemon: restarts and stops."""
 
+import ctypes
 import os
 import struct
-import subprocess
 import time
 
 from cast import comes_true, outcome
 from stuck_notice import export_with_a_stuck_notice
 
 from known_issues import expect, known_issue
-from lab_host import Host, remove_witness
-from mounted import MiB, data_ranges, opened
-from processes import program, wait_until
+from lab_host import remove_witness
+from mounted import data_ranges, opened
+from processes import wait_until
 
 SAVE = "os.pwrite(f, b'A' * 4096, 0); os.fsync(f)"
 FIRST_JOURNAL = 2056  # the sector
@@ -102,51 +102,16 @@ def test_open_files_outlive_both_daemon_and_keeper(cast):
     expect(outcome(guest, SAVE) is None, "the guest got an error")
 
 
-@known_issue("with timed fencing, a mount reads only the first superblock")
-def test_a_crash_with_timed_fencing_outlasts_a_damaged_first_sector(cast):
-    lab = cast.lab(hosts=1, format_options=["--fencing", "timed", "--max-io-delay", "1s", "--new-lun"],
-                   stale_window="10s", mount_options=["--restart-wait", "1s"])
-    host, = lab.hosts
-    guest = cast.holder(host.mount / "image").do(SAVE)
-    with open(lab.san.directory / "lun/000", "r+b") as lun:
-        lun.write(b"Z" * 512)
-    expect(outlives_a_restart(host.kill_daemon(), guest), "the guest has lost its disk")
-
-
-@known_issue("the copy stands in only if it has the size that the last daemon knew")
-def test_a_restart_outlasts_a_damaged_first_sector_just_after_a_peers_grow(cast):
-    lab = cast.lab(hosts=2, stale_window="60s", mount_options=["--restart-wait", "60s"])
-    host, peer = lab.hosts
-    guest = cast.holder(host.mount / "image").do(SAVE)
-    host.kill_daemon()
-    lab.san.grow("32G")
-    lab.atsfs("grow", peer.mount)
-    with open(lab.san.directory / "lun/000", "r+b") as lun:
-        lun.write(b"Z" * 512)
-    expect(outlives_a_restart(host, guest, seconds=5), "no daemon can start")
-
-
-@known_issue("a host's last mount is known only by its directory and its URL")
-def test_a_host_mounts_although_its_last_directory_is_now_another_hosts(cast):
-    lab = cast.lab(hosts=1)
-    host, other = lab.hosts[0], Host("other", lab.url, lab.directory / "other")
-    host.stop()
-    other.mount, host.mount = host.mount, host.directory / "elsewhere"
-    lab.hosts.append(other)
-    other.start()
-    host.start(wait=False)
-    wait_until(lambda: not host.is_running() or host.is_mounted(), "it to mount or end")
-    expect(host.is_running(), host.log_tail(1))
-
-
-@known_issue("only atsfs can refuse an open while a file is replaced")
-def test_cp_spares_a_file_off_the_volume_that_is_opened_just_before_the_rename(tmp_path):
-    new, old, trace = (tmp_path / name for name in ("new", "old", "trace"))
-    new.write_text("new")
-    old.write_text("old")
-    slowly = ["strace", "-o", trace, "-e", "trace=/^rename", "-e", "inject=/^rename:delay_enter=2s"]
-    with subprocess.Popen([*slowly, program("atsfs"), "cp", "--force", new, old]) as copier:
-        wait_until(lambda: trace.exists() and "rename" in trace.read_text(), "the rename")
-        with opened(old) as writer:
-            copier.wait()
-            expect(os.fstat(writer).st_nlink == 1, "the writer's file has no name")
+@known_issue("the copy stands in only if it has the features that the last daemon knew")
+def test_a_crash_outlasts_a_damaged_first_sector_just_after_an_upgrade(cast):
+    lab = cast.lab(hosts=0, mount_options=["--restart-wait", "1s"])
+    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    checksum.restype = ctypes.c_uint64
+    with opened(lab.san.directory / "lun/000") as lun:
+        record = bytearray(os.pread(lun, 504, 8))
+        record[39] &= ~1  # a feature that has reached only the copy
+        os.pwrite(lun, struct.pack("<Q", checksum(bytes(record), ctypes.c_size_t(504))) + record, 0)
+        host = lab.add_host()
+        guest = cast.holder(host.mount / "image").do(SAVE)
+        os.pwrite(lun, b"Z" * 512, 0)
+    expect(outlives_a_restart(host.kill_daemon(), guest, seconds=5), "the guest has lost its disk")

@@ -163,6 +163,8 @@ Status require_no_kept_mount(const HostLock& lock) {
   const HostLock::Mount last = lock.last_mount();
   const std::optional<MountEntry> entry = mount_on(last.mountpoint);
   if (!entry || entry->source != last.source) return ok();
+  // A daemon that answers there has another lock, and so is another host.
+  if (call_daemon(last.mountpoint, {{"command", "state"}}, 10s)) return ok();
   MountFds unused;
   if (const auto keeper = Keeper::find(*entry, unused); keeper && !*keeper) return ok();
   return fail(Code::busy,
