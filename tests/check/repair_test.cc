@@ -196,6 +196,35 @@ TEST(Repair, SetsAsideAFileWithNoLeaseIfAnOlderAtsfsCanMountTheVolume) {
   expect_fate(scene, {.fate_of_a = Damage::Fate::moved});
 }
 
+TEST(Repair, LeavesNothingOfADeletedFileForALaterRepairToRevive) {
+  Scene scene;
+  scene.unmount_all();
+  const Block freed = scene.first_block_of(scene.a);
+  const Sector lease = scene.geometry().lease(scene.a.index);
+  scene.edit<InodeRecord>(lease + 1, [](InodeRecord& inode) { inode.linked = false; });
+  must(scene.repair());
+  scene.edit<RootPage>(scene.root_of(scene.b), [&](RootPage& root) {
+    root.entries[2] = MapEntry::live(freed);
+    ++root.live_blocks;
+  });
+  scene.set_bit(freed, true);
+  scene.wipe(lease, 2);
+  EXPECT_TRUE(scene.repair());
+  EXPECT_EQ(path_of(scene, scene.b), "/b.raw");
+}
+
+TEST(Repair, NamesEveryClaimantOfABlock) {
+  Scene scene;
+  scene.unmount_all();
+  scene.edit<RootPage>(scene.root_of(scene.b), [&](RootPage& root) {
+    root.entries[0] = MapEntry::live(scene.first_block_of(scene.a));
+  });
+  scene.wipe(scene.geometry().lease(scene.a.index), 2);
+  EXPECT_THAT(
+      scene.repair().error().message,
+      testing::AllOf(HasSubstr("/b.raw"), HasSubstr(fmt::format("(number {})", scene.a.index))));
+}
+
 TEST(Repair, TakesNeitherVerdictNorFeaturesFromARestoredSuperblock) {
   for (bool has_copy : {false, true}) {
     Scene scene;

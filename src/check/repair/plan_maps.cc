@@ -35,6 +35,7 @@ class MapPlanner {
   }
 
   BlockSet used, contested;
+  std::set<std::string> claimants;  // of the blocks to give up
 
  private:
   struct Unapplied {
@@ -127,6 +128,8 @@ class MapPlanner {
 
   // False if the file cannot keep the block.
   bool claim(FileFate& file, Block block, bool has_data) {
+    if (to_give_up_.contains(block))
+      claimants.insert(fmt::format("{} (number {})", file.path, file.id.index));
     if (!claimed_.covers(block) || (file.gives_up && to_give_up_.contains(block))) {
       file.lost_data |= has_data;
       return false;
@@ -175,7 +178,10 @@ class MapPlanner {
         ++leaves_changed;
       }
     }
-    if (file.is_deleted) co_return ok();
+    if (file.is_deleted) {
+      if (root.version != 0) plan_.put(emptied(root, file, records));
+      co_return ok();
+    }
     file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost ||
                        root.page.map_block_count() > 0;
     // An old leaf, such as an array may bring back, is given away only by the root's count.
@@ -193,6 +199,15 @@ class MapPlanner {
       plan_.say("rewrite {} of the map pages of {}", root_changed + leaves_changed, file.path);
     }
     co_return ok();
+  }
+
+  // If its lease and inode were lost one day, the page would claim blocks that others have by then.
+  static MapPage<RootPage> emptied(MapPage<RootPage> root, const FileFate& file, Records records) {
+    root.page = {.file = file.id,
+                 .applied_tenure = root.journal_is_ahead ? file.tenure : root.page.applied_tenure,
+                 .applied_sequence = root.journal_is_ahead ? records.back().sequence + 1
+                                                           : root.page.applied_sequence};
+    return root;
   }
 
   // To whoever still has the file open, a loss is a write, in the tenure of the new lease.
@@ -267,11 +282,14 @@ Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan) {
   MapPlanner planner(wreck, fates, trial.contested, plan);
   CO_TRY(co_await planner.run());
   if (planner.contested.count() > 0) {
+    MapPlanner again(wreck, trial_fates, planner.contested, unused);
+    CO_TRY(co_await again.run());
     co_return fail(Code::damaged,
                    "{} of blocks have more than one claimant, and a repair does not guess whose "
                    "data they hold; copy those files away, then name the ones that lose the "
-                   "blocks with --give-up",
-                   format_size(planner.contested.count() * block_bytes));
+                   "blocks with --give-up. They are {}",
+                   format_size(planner.contested.count() * block_bytes),
+                   fmt::join(again.claimants, ", "));
   }
   co_return std::move(planner.used);
 }
