@@ -12,7 +12,9 @@ constexpr Duration look_interval = 1s;
 }  // namespace
 
 Task<Status> FormatMark::look() {
-  return session_.read(format_mark_address, found_, Lane::control);
+  CO_ASSIGN(const Bytes found, co_await session_.read_table(format_mark_address, 1, Lane::control));
+  std::ranges::copy(found, found_.begin());
+  co_return ok();
 }
 
 std::optional<Duration> FormatMark::anothers_delay() const {
@@ -31,6 +33,11 @@ Task<Result<bool>> FormatMark::swap(const SectorBytes& expected, const SectorByt
 }
 
 Task<Result<bool>> FormatMark::set() {
+  if (is_unreadable(found_)) {  // it cannot be compared until a write has mended it
+    const Bytes zeros(page_bytes);
+    CO_TRY(co_await session_.write(format_mark_address, zeros, Lane::control));
+    found_ = {};
+  }
   Superblock mark = session_.superblock();
   mark.max_io_delay = std::max(mark.max_io_delay, anothers_delay().value_or(0s));
   encode(mark, session_.geometry(), format_mark_address, {1}, ours_);

@@ -1,6 +1,7 @@
 // `format --force` over a volume that has hosts: it refuses, or none of them writes again.
 #include <gmock/gmock.h>
 
+#include "layout/marks.h"
 #include "tests/check/scene.h"
 
 namespace atsfs::check {
@@ -196,6 +197,24 @@ TEST_P(Reformat, SendsNothingMoreOnceAnotherFormatHasTakenItsPlace) {
   cluster.array().clear(outage);
   EXPECT_FALSE(cluster.run(format.join()));
   EXPECT_TRUE(start_of_the_lun() == made);
+}
+
+TEST_P(Reformat, GoesOnThoughTheSectorOfItsMarkCannotBeRead) {
+  sim::SimulatedCluster cluster(options_for(GetParam(), false));
+  cluster.array().poke(format_mark_address, Bytes(sector_bytes, 1));
+  const auto flaw = cluster.array().inject(
+      {san::Effect::medium_error,
+       {.operations = {san::Operation::read}, .sectors = {{format_mark_address.value, 1}}}});
+  TaskGroup format(cluster.world());
+  format.spawn(reformat(cluster, cluster.open_device("reformat")));
+  auto is_mended = [&] {
+    SectorBytes found;
+    cluster.array().peek(format_mark_address, found);
+    return is_all_zeros(found);
+  };
+  EXPECT_TRUE(cluster.world().run_until(is_mended, 10min));
+  cluster.array().clear(flaw);
+  EXPECT_TRUE(cluster.run(format.join()));
 }
 
 TEST(RemainsOfAVolume, AreFoundHoweverFewItsFiles) {
