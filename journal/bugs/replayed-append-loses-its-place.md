@@ -1,18 +1,24 @@
-# An append that a restart had cut off landed on another
+# An append that a restart or a fence had cut off landed on another
 
-An acknowledged append was lost. Fixed, except for held exports. Found by `test_random_calls_agree_with_a_model`, in a whole run, and once in eight repeats.
+An acknowledged append was lost. Fixed. Found by `test_random_calls_agree_with_a_model`, in a whole run, and once in eight repeats. The held append was
+found by a tester.
 
 **How it showed.** Four descriptors appended through the mount and a file export while the daemon was killed and started again. One record was missing.
+After the first fix, two appends that waited under `--hold` in two exports still landed on each other, if the daemon was restarted before the resume.
 
-**Cause.** By reading: a write that one daemon had admitted was not judged again by the next. But since the size follows the data, the place of an append that is
-under way is kept only in memory. The next daemon gave the same end to an append through the other inode, and then made the first there too.
+**Cause.** A write that had been admitted was not judged again when it was repeated. But since the size follows the data, the place of an append is kept only
+while it is under way. The same end was given to an append through the other inode, and then the first was made there too.
 
-**Fix.** An inherited write stays admitted only if it ends within the size at which this daemon judged the file's first write. Otherwise it is judged anew.
-Two restarts within the life of one append could still confuse that, by reading.
+**Fix.** Writes that were admitted and may be repeated are listed (`src/fuse/admitted_writes.h`). Before any change to a file, each that does not begin inside it
+loses its admission, in its own note, so no later daemon gives that back. It is then judged as if it were new.
 
-**Test.** `test_no_append_of_a_crowd_is_lost_in_a_restart`. It is a race: without the fix, two of its four seeds failed.
+The first fix had the repeated write decide, by the size at which its daemon had judged the file's first write. That missed a held write, and a second restart.
+It also refused a plain write across the end with `EINTR`, which says that nothing was done, although its first part may have landed.
+
+**Test.** `test_held_appends_do_not_land_on_each_other` and `test_a_restart_does_not_refuse_a_write_that_may_have_begun` fail with the first fix alone.
+`Records.AnAppendThatHasLostItsPlaceIsNotGivenItBackByALaterDaemon` has two restarts. `test_no_append_of_a_crowd_is_lost_in_a_restart` is a race: with no fix,
+two of its four seeds failed.
 
 **Cost.** Such an append, or a write past the end of an old inode, may get `EINTR` or `EBUSY` as it would have without the restart.
 
-**Attacks.** Appends through two exports with `--hold`, with an eviction, a restart and a resume, still landed on each other in 6 files of 12. By reading,
-`Connection::hold` zeroes the count by which a write is known to be inherited. That is open, and no fix was tried. No append was seen twice.
+**Attacks.** A tester broke the first fix, as above. None yet on the second.

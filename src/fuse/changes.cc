@@ -20,6 +20,7 @@ const uint64_t least_piece_bytes = max_request_bytes / getpagesize();
 Task<Result<bool>> is_current(Filesystem& filesystem, Opening& opening) {
   Handle& handle = *opening.handle;
   while (!handle.can_change_at_once()) CO_TRY(co_await handle.prepare_change());
+  filesystem.admitted_writes.note_size(handle.id(), handle.size());
   filesystem.nodes.check(opening.node(), {handle.size(), {}, handle.write_mark()});
   co_return filesystem.nodes.find(opening.node())->is_current();
 }
@@ -213,12 +214,8 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
             co_await is_trusted_in_turn(filesystem, opening, request.id, offset, may_append));
   const uint64_t end = offset + total_bytes(from);
   const uint64_t true_end = std::max(opening.handle->size(), file.growing_to);
-  // If an earlier daemon has admitted it, it may have moved the end itself. If it has not, its
-  // place was kept only in that daemon's memory, and another append may have had it since.
-  if (!file.size_before_writes) file.size_before_writes = opening.handle->size();
-  const bool has_lost_its_place = request.note.inheritances > 0 && end > *file.size_before_writes;
-  const bool was_admitted = request.note.is_admitted && !has_lost_its_place &&
-                            guard("admitted_write_is_not_judged_again");
+  filesystem.admitted_writes.remove(request.buffer);
+  const bool was_admitted = request.note.is_admitted && guard("admitted_write_is_not_judged_again");
   if (!is_trusted && !was_admitted) {
     Node& node = filesystem.nodes.at(opening.node());
     const Change change = write_of(offset, from);
@@ -234,6 +231,7 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   const Status written = co_await opening.handle->write(offset, from);
   ATSFS_ASSERT(!grows || (file.growing_writes > 0 && file.growing_to >= end));
   if (grows && --file.growing_writes == 0) file.growing_to = 0;
+  filesystem.admitted_writes.add(request.buffer);
   note_change(filesystem, opening);
   co_return written;
 }

@@ -96,6 +96,7 @@ bool Connection::may_inherit(const KeptRequests::Kept& request) const {
   if (++request->note.inheritances <= max_inheritances) return true;
   spdlog::error("{} daemons have died over a request of type {}, so it fails", max_inheritances,
                 request->header.opcode);
+  filesystem.admitted_writes.remove(*request);
   return false;
 }
 

@@ -73,6 +73,7 @@ class MountRequest final : public FrontEnd {
 
   // A read is answered from here, because its memory is the core's.
   Task<> conclude(const GuestRequest&, const Status& status) override {
+    filesystem_.admitted_writes.remove(request_.buffer);
     if (!status) {
       report(status.error());
     } else {

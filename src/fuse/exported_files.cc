@@ -100,6 +100,7 @@ Task<> ExportedFiles::start(Filesystem& filesystem, KeptMount& mount) {
          mount.exports_requests(thread).inherit(inherited_device, [](KeptRequests::Buffer& kept) {
            return Party{Party::Kind::file, kept.note.connection.value};
          })) {
+      filesystem.admitted_writes.add(*request);
       inherited[request->note.connection].push_back(std::move(request));
       ++count;
     }

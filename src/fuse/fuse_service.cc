@@ -71,8 +71,10 @@ class FuseService final : public Service {
                    controlled.error().message);
     }
     mount_.requests().set_bound(options_.waiting_bytes);
+    // First, since the exports may change a file at once.
+    std::vector<KeptRequests::Kept> inherited = inherit_requests();
     co_await exported_.start(*filesystem_, mount_);
-    serve_inherited_requests();
+    serve_inherited_requests(std::move(inherited));
     intake_.emplace(*connection_, mount_.requests(), std::bind_front(&FuseService::take, this));
     readers_.emplace(host_, *intake_, std::bind_front(&FuseService::note_end, this));
     co_await readers_->start();
@@ -150,12 +152,16 @@ class FuseService final : public Service {
     }
   }
 
-  void serve_inherited_requests() {
-    const bool was_greeted = connection_->recall_greeting();
+  std::vector<KeptRequests::Kept> inherit_requests() {
     std::vector<KeptRequests::Kept> requests = mount_.requests().inherit(
         [this](ConnectionNumber) { return mount_.device(); },
         [this](KeptRequests::Buffer& kept) { return party_of(kept, filesystem_->files.shared()); });
-    if (was_greeted)
+    for (const KeptRequests::Kept& request : requests) filesystem_->admitted_writes.add(*request);
+    return requests;
+  }
+
+  void serve_inherited_requests(std::vector<KeptRequests::Kept> requests) {
+    if (connection_->recall_greeting())
       spdlog::info("going on with {} open files and {} requests", filesystem_->files.ids().size(),
                    requests.size());
     for (KeptRequests::Kept& request : requests) {

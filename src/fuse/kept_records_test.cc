@@ -7,6 +7,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
+#include "fuse/admitted_writes.h"
 #include "fuse/nodes.h"
 
 namespace atsfs::fuse {
@@ -56,6 +57,27 @@ TEST_F(Records, TheNextDaemonKnowsThatAFileHasShrunkUnderItsNode) {
   Nodes next(inherited);
   EXPECT_TRUE(next.at(node).has_shrunk());
   EXPECT_NE(next.look_up(2, file, {.bytes = 4}), node);
+}
+
+TEST_F(Records, AnAppendThatHasLostItsPlaceIsNotGivenItBackByALaterDaemon) {
+  const FileId file = FileId::from_inode_number(7);
+  KeptRecords records(memory());
+  Nodes nodes(records);
+  const uint64_t node = nodes.look_up(1, file, {.bytes = 8});
+  std::vector<KeptRequests::Buffer> writes(2);
+  for (uint64_t offset = 7; KeptRequests::Buffer & write : writes) {
+    write.header = {.opcode = FUSE_WRITE, .nodeid = node};
+    write.note.is_admitted = true;
+    reinterpret_cast<fuse_write_in*>(write.body)->offset = offset++;
+  }
+  for (uint64_t size : {8, 16}) {
+    AdmittedWrites inherited(nodes);
+    for (KeptRequests::Buffer& write : writes) inherited.add(write);
+    inherited.note_size(FileId::from_inode_number(6), 0);
+    inherited.note_size(file, size);
+  }
+  EXPECT_TRUE(writes[0].note.is_admitted);
+  EXPECT_FALSE(writes[1].note.is_admitted);
 }
 
 TEST_F(Records, AKillLeavesEveryStepUpToSomePoint) {

@@ -35,7 +35,7 @@ namespace atsfs::fuse {
 struct RequestNote {
   uint64_t inheritances;        // how often it has passed to another daemon without progress
   uint64_t lineage;             // one more than the breaks that it had when the request began, or 0
-  bool is_admitted;             // of a write: see changes.h
+  bool is_admitted;             // of a write: see admitted_writes.h
   bool has_truncated;           // which comes before any commit
   ConnectionNumber connection;  // on which it came
   CommitNote commit;            // of a change that must not be made twice

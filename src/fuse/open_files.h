@@ -92,7 +92,6 @@ struct OpenFile {
   Signal changed;          // a lock or an opening has gone, or a resume has ended
   Signal judged;           // a write has been, or a resize has ended: see changes.h
   uint64_t growing_writes = 0, growing_to = 0;  // those under way, and the furthest end
-  std::optional<uint64_t> size_before_writes;   // as this daemon judged its first
   uint64_t resizes = 0;                         // the other changes under way that may move the end
   uint64_t awaited_notices = 0;                 // by changes that are about to be answered
 };

@@ -13,6 +13,7 @@
 
 #include <string>
 
+#include "fuse/admitted_writes.h"
 #include "fuse/buffer_pool.h"
 #include "fuse/connection.h"
 #include "fuse/failure_log.h"
@@ -49,6 +50,7 @@ struct Filesystem {
   BufferPool copy_buffers;  // apart, because a copy may hold one while it waits for space or a peer
   OpenFiles files;
   Nodes nodes;
+  AdmittedWrites admitted_writes{nodes};
   Notices notices{host.loop()};
   PageExpiry* page_expiry = nullptr;  // the KeptMount's
   SizeRefresher size_refresher{host, files, nodes, notices, connections};
@@ -66,15 +68,13 @@ class Request {
         inode(connection.incoming->header.nodeid),
         id(id_on(connection.number, connection.incoming->header.unique)),
         party(connection.incoming.get_deleter().entry.party),
-        header(connection.incoming->header),
-        note(connection.incoming->note) {}
+        buffer(*connection.incoming) {}
   // Of a DataRequest, which is not answered through this.
   Request(Connection& its_connection, KeptRequests::Buffer& kept)
       : connection(its_connection),
         inode(kept.header.nodeid),
         id(id_on(connection.number, kept.header.unique)),
-        header(kept.header),
-        note(kept.note) {}
+        buffer(kept) {}
 
   FileId file() const { return filesystem.nodes.file_of(inode); }
   SeenSize seen_size(const Attributes& found) const;  // unless a lease knows better
@@ -114,8 +114,9 @@ class Request {
   fuse_ino_t inode;
   uint64_t id;  // never used twice on one mount, so it serves as the handle of what it opens
   Party party{};
-  const fuse_in_header& header;
-  RequestNote& note;
+  KeptRequests::Buffer& buffer;
+  const fuse_in_header& header = buffer.header;
+  RequestNote& note = buffer.note;
   const Instant arrived = filesystem.host.loop().now();
 };
 

@@ -5,6 +5,7 @@ src/fuse/nodes.h has the rules."""
 import contextlib
 import ctypes
 import errno
+import itertools
 import os
 import threading
 import time
@@ -156,6 +157,66 @@ def test_a_held_append_is_made_at_the_true_end(make_scene):
         assert append.result() == 1
         assert call(log, "write", "sync", FALSE_SIZE, "D", "noappend") in ("EFBIG", "EOPNOTSUPP")
     assert scene.theirs.read_bytes() == b"AAAAAAAABC"
+
+
+def hold_two_appends(scene, names, restarts):
+    """The first is at the array when its host is fenced, and the second waits for the same end."""
+    exports = {"first": scene.export, "second": scene.host.directory / "second.export"}
+    scene.lab.atsfs("export", scene.mount, "--file", exports["second"], "--hold")
+    with scene.restarter() as restart, ThreadPoolExecutor(2) as threads, \
+            doomed(exports[names[0]], APPEND) as early, doomed(exports[names[1]], APPEND) as late:
+        os.write(late, b"B")
+        os.write(early, b"C")
+        os.fsync(early)
+        os.lseek(late, 0, os.SEEK_END)
+        stall = scene.lab.san.fault("stall", host=scene.host.name, op="compare_and_write", sectors=scene.data)
+        try:
+            appends = [threads.submit(os.write, early, b"X")]
+            scene.lab.san.wait_until_held()
+            appends.append(begin(threads, os.write, late, b"Y"))
+            scene.lab.atsfs("evict", scene.peer.mount, scene.host.name)
+        finally:
+            scene.lab.san.clear(stall)
+        scene.host.wait_for_rejoin()
+        for _ in range(restarts):
+            restart()
+        scene.resume()
+        assert [append.result() for append in appends] == [1, 1]
+    return scene.mount.read_bytes()[8:]
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize("names", [("first", "second"), ("second", "first")], ids="-".join)
+def test_held_appends_do_not_land_on_each_other(make_scene, names, restarts):
+    assert hold_two_appends(make_scene("--hold"), names, restarts) in (b"BCXY", b"BCYX")
+
+
+def test_without_its_guard_a_held_append_lands_on_another(make_scene):
+    """It goes by which export is served first."""
+    orders = itertools.cycle([("first", "second"), ("second", "first")])
+    wait_until(lambda: len(hold_two_appends(make_scene("--hold", without="cut_off_append_loses_its_place"),
+                                            next(orders), restarts=1)) == 3, "an append that overtakes")
+
+
+def test_a_restart_does_not_refuse_a_write_that_may_have_begun(make_scene):
+    """It goes across the end, through an old inode."""
+    scene = make_scene()
+    pwrite = ctypes.CDLL(None).pwrite
+    with scene.restarter() as restart, opened(scene.mount) as file, ThreadPoolExecutor(1) as thread:
+        with opened(scene.export, APPEND) as other:
+            os.write(other, b"BBBB")
+            os.pwrite(file, b"A", 0)
+        assert pwrite(file, b"CCCC", ctypes.c_size_t(4), ctypes.c_long(10)) == -1
+        stall = scene.lab.san.fault("stall", where="reply", host=scene.host.name, op="compare_and_write", count=1,
+                                    sectors=scene.data)
+        try:
+            write = thread.submit(pwrite, file, b"CCCC", ctypes.c_size_t(4), ctypes.c_long(10))
+            scene.lab.san.wait_until_held()
+            restart()
+        finally:
+            scene.lab.san.clear(stall)
+        assert write.result() == 4
+    assert scene.theirs.read_bytes() == b"AAAAAAAABBCCCC"
 
 
 def grow_by_a_held_write(scene):
