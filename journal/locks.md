@@ -89,7 +89,7 @@ it passes on, so only the program's name could tell, and a QEMU under another na
 
 ## The bytes that take no lease
 
-A descriptor that shares only such bytes is invisible to other hosts, so it and a wider exclusive lock are both granted. No guest that reads or writes under
+For all but guests, the second option below has [since been built](bugs/shared-byte-meets-no-lock.md). A guest that shares only such bytes is invisible to other hosts, so it and a wider exclusive lock are both granted. No guest that reads or writes under
 QEMU's locks is exposed, since it has a lease. We looked for a cure again, and did not ship one. The first option was measured on real daemons, by taking
 QEMU's locks with ordinary bytes in place of those; the others were only reasoned.
 
@@ -138,6 +138,6 @@ again before a refusal, but not that of a host in line, and not for a waiter's f
 
 - The kernel ends a `flock` or an open-file-description lock after `close()` has returned. `LOCK_NB` looks again for
   a quarter of a second. An `fcntl` call does not, because FUSE does not say which kind it is, and SQLite must be refused quickly.
-- A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204 is taken for QEMU's. Other hosts see it only if its descriptor [has a lease](#the-bytes-that-take-no-lease).
+- A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204, if it is a guest's, is seen by other hosts only if its descriptor [has a lease](#the-bytes-that-take-no-lease).
 - A lock on a directory can be neither seen nor refused: FUSE's directories have no lock operations, so the kernel grants it by itself.
 - Two hosts that hold different ranges cannot write at the same time (P4). The second waits 2 s, and gets `EBUSY`.

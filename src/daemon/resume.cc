@@ -55,13 +55,20 @@ Task<Result<std::shared_ptr<Volume>>> joined_volume(Host& host) {
   }
 }
 
+Task<Status> lock_again(Host& host, Volume& volume, Handle& handle, const StoppedDisk& disk) {
+  CO_TRY(co_await check_welcome(volume, handle, host.locks(handle.id())));
+  co_return disk.lock_again ? co_await disk.lock_again() : ok();
+}
+
 // Nothing waits before Volume::resume() has the handles, so none can have been closed.
 Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest, bool is_a_trial) {
   std::vector<Handle*> handles;
+  std::map<Handle*, const StoppedDisk*> disk_of;
   for (StoppedDisk& disk : guest.disks) {
     const Result<Handle*> handle = disk.attach(volume);
     if (handle) {
       handles.push_back(*handle);
+      disk_of[*handle] = &disk;
       guest.has_let_go |= disk.is_guests && (*handle)->token().has_given_it_up();
     } else {
       guest.refusal = {disk.file, handle.error()};
@@ -69,7 +76,7 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest, bool is_
   }
   const LastCheck is_welcome = [&](Handle& handle) {
     if (is_a_trial) return end_trial();
-    return check_welcome(*volume, handle, host.locks(handle.id()));
+    return lock_again(host, *volume, handle, *disk_of.at(&handle));
   };
   guest.refusal = co_await volume->resume(std::move(handles), is_welcome, guest.refusal);
   for (StoppedDisk& disk : guest.disks) {

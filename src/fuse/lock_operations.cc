@@ -203,16 +203,29 @@ Status check_sought_end(const Opening& opening) {
   return fail(Code::not_ready, "its size changed between a seek and a lock; start that again");
 }
 
+// It may lock QEMU's other bytes even while it is suspended. A QEMU whose migration has failed for
+// that locks them again, and aborts if it cannot.
+bool is_guests_writer(const Filesystem& filesystem, const Opening& opening) {
+  return opening.access() == Access::exclusive && filesystem.files.is_guests(opening);
+}
+
+// Only its executable spares a guest the record. A mere sign of QEMU keeps its right to a resume.
+Showing showing_of(const Filesystem& filesystem, const Opening& opening, const ByteLock& lock) {
+  const bool needs_the_record = is_qemus_byte_without_a_lease(lock.range) && !lock.exclusive &&
+                                !runs_a_guest(opening.program());
+  if (!needs_the_record) return Showing::by_a_lease;
+  const bool may_be_qemu = filesystem.files.is_guests(opening) ||
+                           opening.access() != Access::none || lock.range == qemu_reads ||
+                           opening.file.locks->holds_exactly(opening.id(), qemu_reads);
+  return may_be_qemu ? Showing::in_the_record : Showing::as_any_other;
+}
+
 // For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
 // Whoever has asked to wait for it knows that the file may change meanwhile.
 Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock& lock,
                         bool waits) {
   Host& host = filesystem.host;
-  // Even while it is suspended. A QEMU whose migration has failed for that locks these again, and
-  // aborts if it cannot.
-  const bool is_guests_writer =
-      opening.access() == Access::exclusive && filesystem.files.is_guests(opening);
-  if (is_guests_writer && lock.range != qemu_writes) co_return ok();
+  if (is_guests_writer(filesystem, opening) && lock.range != qemu_writes) co_return ok();
   if (guard("qemus_lock_is_vouched_for")) CO_TRY(co_await opening.handle->vouch());
   ByteLocks after = *opening.file.locks;
   after.lock(lock);
@@ -254,7 +267,7 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
     if (lock.cannot_exclude()) {
       const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
       CO_ASSIGN(const auto holder, co_await locks->find_remote_holder(lock.lock()));
-      if (holder) co_return false;
+      if (holder && !is_qemus_byte(holder->range)) co_return false;
       co_return fail(Code::unsupported, "byte {} is one of QEMU's, and can only be shared",
                      lock.range.first);
     }
@@ -265,12 +278,20 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
     }
     CO_TRY(leased);
   }
-  if (lock.is_qemus()) {
+  Result<bool> granted;
+  bool stays_here = lock.is_qemus() && lock.showing == Showing::by_a_lease;
+  if (!stays_here) {
+    const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+    granted = co_await locks->try_lock(*opening.handle, lock, waiter);
+    // Nobody can have a lock from a damaged record, and a resume enters what a fence has kept out.
+    stays_here = lock.is_qemus() && !file.locks->conflict_with(lock) &&
+                 (failed_with(granted, Code::damaged) ||
+                  (failed_with(granted, Code::fenced) && is_guests_writer(filesystem, opening)));
+  }
+  if (stays_here) {
     CO_TRY(co_await change_table(opening, [=](ByteLocks& locks) { locks.lock(lock); }));
     co_return true;
   }
-  const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
-  const Result<bool> granted = co_await locks->try_lock(*opening.handle, lock, waiter);
   if (granted == false && file.locks->conflict_with(lock)) co_return false;  // nothing has changed
   file.charges.recount(*file.locks);
   if (granted == true) file.changed.notify_all();  // an exclusive lock may have become shared
@@ -307,7 +328,8 @@ Task<Result<int>> wait_for_lock(Request request, Opening& opening, ByteLock lock
     if (request.connection.stopping) co_return ENOTCONN;
     request.note.inheritances = 0;  // it may wait through any number of restarts
     const bool is_held_here = bool(file.locks->conflict_with(lock));
-    const bool polls = !is_qemus_byte(lock.range) && !is_held_here;
+    const bool polls =
+        (!is_qemus_byte(lock.range) || lock.showing != Showing::by_a_lease) && !is_held_here;
     const Duration until_poll = waiter.next_attempt() - request.filesystem.host.loop().now();
     co_await file.changed.wait_for(polls ? std::max<Duration>(until_poll, 1ms)
                                          : lease_retry_interval);
@@ -350,6 +372,7 @@ bool may_be_a_backing_file(const Opening& opening) {
 
 Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool wait) {
   Filesystem& filesystem = request.filesystem;
+  lock.showing = showing_of(filesystem, opening, lock);
   const Kind kind = lock.is_qemus() ? Kind::qemus_lock : Kind::lock;
   UserQuota& quota = filesystem.files.quota();
   if (opening.file.charges.is_used_up(lock.user, kind) ||
@@ -363,6 +386,7 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
     if (process != opening.handle->token().process)
       program = co_await request.identify_caller(O_RDWR);
     CO_TRY(filesystem.files.assign(opening, process, program, lock.user, true));
+    lock.showing = showing_of(filesystem, opening, lock);
   }
   if (lock.is_qemus() && runs_a_guest(opening.program()))
     CO_TRY(co_await unlock_for_guest(opening));

@@ -21,6 +21,11 @@ struct SavedOpening {
   Marks marks;
 };
 
+Task<Status> lock_again(Opening& opening) {
+  const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
+  co_return co_await locks->enter_again(opening.id());
+}
+
 }  // namespace
 
 std::shared_ptr<FileLocks> Opening::cluster_locks() const {
@@ -222,7 +227,11 @@ Task<Status> OpenFiles::drop(Opening& opening) {
   openings_.erase(opening.id().value);
   shared_.erase(opening.id());
   kept_.erase(Shelf::openings, opening.id().value);
-  const bool has_locked = opening.handle->takes_turns();
+  auto is_in_the_record = [&](const ByteLock& lock) {
+    return lock.opening == opening.id() && lock.life;
+  };
+  const bool has_locked =
+      opening.handle->takes_turns() || std::ranges::any_of(file.locks->all(), is_in_the_record);
   if (file.locks->drop_opening(opening.id())) file.charges.recount(*file.locks);
   file.changed.notify_all();
   {
@@ -363,6 +372,7 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
                        .is_guests = is_guests(opening),
                        .unleased_since = unleased_since,
                        .attach = attach,
+                       .lock_again = [&opening] { return lock_again(opening); },
                        .settle = std::bind_front(settle, opening.node()),
                        .conclude = conclude});
     }

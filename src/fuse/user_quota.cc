@@ -56,7 +56,7 @@ void UserQuota::Charges::change(std::pair<uint32_t, Kind> key, int64_t by) {
 void UserQuota::Charges::recount(const ByteLocks& locks) {
   Counts changes;
   for (const ByteLock& held : locks.all()) {
-    ++changes[{held.user, held.life ? Kind::lock : Kind::qemus_lock}];
+    ++changes[{held.user, held.ends_with_its_life() ? Kind::lock : Kind::qemus_lock}];
   }
   for (const auto& [key, count] : counts_) {
     if (key.second != Kind::opening) changes[key] -= count;

@@ -51,12 +51,25 @@ bool ByteLocks::drop_opening(OpeningId opening) {
 }
 
 void ByteLocks::drop_life(Incarnation ended) {
-  std::erase_if(locks_, [&](const ByteLock& held) { return held.life == ended; });
+  std::erase_if(locks_, [&](const ByteLock& held) {
+    return held.life == ended && held.ends_with_its_life();
+  });
+  for (ByteLock& held : locks_) {
+    if (held.life == ended) held.life = {};
+  }
+  tell_watcher();
+}
+
+void ByteLocks::revive(const ByteLock& lock, Incarnation life) {
+  for (ByteLock& held : locks_) {
+    if (held.owner == lock.owner && held.range == lock.range && held.showing == lock.showing)
+      held.life = life;
+  }
   tell_watcher();
 }
 
 void ByteLocks::pass_to(Incarnation heir) {
-  std::erase_if(locks_, [&](const ByteLock& lock) { return lock.life && !heir; });
+  std::erase_if(locks_, [&](const ByteLock& lock) { return lock.ends_with_its_life() && !heir; });
   for (ByteLock& lock : locks_) {
     if (lock.life) lock.life = heir;
   }

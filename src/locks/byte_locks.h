@@ -26,12 +26,23 @@ inline constexpr ByteRange qemu_forbids_writers{201, 201};
 inline constexpr ByteRange qemus_bytes{100, 204};
 
 // QEMU takes shared locks of one of these bytes, and probes for exclusive ones. It does so in a
-// migration's downtime, so those stay out of the lock record, and leases stand for them.
+// migration's downtime, so a guest's stay out of the lock record, and leases stand for them.
 constexpr bool is_qemus_byte(ByteRange range) {
   constexpr uint64_t permissions = 5;
   return range.first == range.last &&
          (range.first - 100 < permissions || range.first - 200 < permissions);
 }
+
+constexpr bool is_qemus_byte_without_a_lease(ByteRange range) {
+  return is_qemus_byte(range) && range != qemu_writes && range != qemu_forbids_writers;
+}
+
+// How other hosts see a shared lock of such a byte.
+enum class Showing : uint8_t {
+  by_a_lease,     // if its descriptor has one
+  in_the_record,  // but like a lease it outlasts a fence, and a resume enters it again
+  as_any_other,   // it is not taken for QEMU's at all
+};
 
 struct ByteLock {
   ByteRange range;
@@ -40,15 +51,16 @@ struct ByteLock {
   OpeningId opening;
   int process = 0;
   uint32_t user = 0;
-  Incarnation life;  // which has it in the lock record; none for QEMU's
+  Incarnation life;  // which has it in the lock record, if any
+  Showing showing = Showing::by_a_lease;
 
   LockedRange lock() const { return {range, exclusive}; }
-  bool is_qemus() const { return is_qemus_byte(range) && !exclusive; }
-  // No other host knows of a shared lock of its byte, so it could not keep one out.
-  bool cannot_exclude() const {
-    return is_qemus_byte(range) && exclusive && range != qemu_writes &&
-           range != qemu_forbids_writers;
+  bool is_qemus() const {
+    return is_qemus_byte(range) && !exclusive && showing != Showing::as_any_other;
   }
+  bool ends_with_its_life() const { return life && showing != Showing::in_the_record; }
+  // No other host knows of a guest's shared lock of its byte, so it could not keep one out.
+  bool cannot_exclude() const { return is_qemus_byte_without_a_lease(range) && exclusive; }
 };
 
 class ByteLocks {
@@ -65,6 +77,8 @@ class ByteLocks {
   void unlock(LockOwner owner, ByteRange range);
   bool drop_opening(OpeningId opening);  // false if it had none
   void drop_life(Incarnation ended);
+  // For a lock that has outlasted its life, if it is still held.
+  void revive(const ByteLock& lock, Incarnation life);
   // Gives every lock that belongs to a life to `heir`, or with none drops them.
   void pass_to(Incarnation heir);
 

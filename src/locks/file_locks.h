@@ -75,7 +75,10 @@ class FileLocks {
   // False if a process here or another host stands in the way. Code::too_large if the record is
   // full.
   Task<Result<bool>> try_lock(Handle& handle, ByteLock wanted, Waiter* waiter = nullptr);
-  // A lock of another host that conflicts with `wanted`, other than QEMU's.
+  // At a resume, for those of its locks that have outlasted the fence. Code::busy if another host
+  // stands in the way.
+  Task<Status> enter_again(OpeningId opening);
+  // A lock in the record, of another host, that conflicts with `wanted`.
   Task<Result<std::optional<LockedRange>>> find_remote_holder(LockedRange wanted);
   // A lock of QEMU's on another host that does. See remote_guests.h.
   Task<Result<std::optional<LockedRange>>> find_guest(LockedRange wanted,

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 
+from imitation import executable
 from mounted import (
     NOBODY, QEMU_FORBIDS_WRITERS, QEMU_WRITES, conflicting_lock, doomed, fails_with, opened, pattern,
     run, set_lock, succeeds,
@@ -136,14 +137,23 @@ def test_a_lock_leaves_the_lease_of_a_writer_that_takes_none(here, there):
             os.write(rival, b"rival")
 
 
-def test_qemus_locks_stay_out_of_the_record(pair, here):
-    with opened(here / "image") as image:
-        before = lock_record(pair, here / "image")
-        for byte in (100, QEMU_WRITES, 103, 201, 203):
-            set_lock(image, fcntl.F_RDLCK, byte)
-            assert conflicting_lock(image, 300 + 2 * (byte % 100) - byte) is None
-        set_lock(image, fcntl.F_UNLCK, QEMU_WRITES)
-        assert lock_record(pair, here / "image") == before
+GUESTS_LOCKS = """
+import fcntl, os, struct, sys
+def call(command, kind, byte):
+    return struct.unpack("hhqqi", fcntl.fcntl(image, command, struct.pack("hhqqi", kind, 0, byte, 1, 0)))[0]
+image = os.open(sys.argv[1], os.O_RDWR)
+for byte in (100, 101, 103, 201, 203):
+    call(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, byte)
+    assert call(fcntl.F_OFD_GETLK, fcntl.F_WRLCK, 300 + 2 * (byte % 100) - byte) == fcntl.F_UNLCK
+call(fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 101)
+"""
+
+
+def test_a_guests_locks_stay_out_of_the_record(pair, here):
+    (here / "image").touch()
+    before = lock_record(pair, here / "image")
+    run(executable(), "-ISc", GUESTS_LOCKS, here / "image")
+    assert lock_record(pair, here / "image") == before  # which would show any write
 
 
 @pytest.mark.parametrize("byte", [QEMU_WRITES, QEMU_FORBIDS_WRITERS])
@@ -182,6 +192,43 @@ def test_a_byte_that_qemu_shares_unseen_cannot_be_locked_exclusively(here, there
         for command in (fcntl.F_SETLK, fcntl.F_OFD_SETLKW):
             with fails_with(errno.ENOLCK):
                 set_lock(theirs, fcntl.F_WRLCK, byte, 1, command)
+
+
+@pytest.mark.parametrize("byte", [100, 102, 103, 104, 200, 202, 203, 204])
+def test_a_shared_lock_of_a_byte_with_no_lease_meets_a_peers_exclusive_lock(here, there, byte):
+    with opened(there / "file") as theirs:
+        set_lock(theirs, fcntl.F_WRLCK, 0, 0)
+        with opened(here / "file") as ours:
+            with fails_with(errno.EAGAIN):
+                set_lock(ours, fcntl.F_RDLCK, byte)
+            set_lock(theirs, fcntl.F_UNLCK, 0, 0)
+            set_lock(ours, fcntl.F_RDLCK, byte)
+            assert conflicting_lock(theirs, 0, 0) == (fcntl.F_RDLCK, byte, 1)
+            with fails_with(errno.EAGAIN):
+                set_lock(theirs, fcntl.F_WRLCK, 0, 0)
+            set_lock(theirs, fcntl.F_WRLCK, 150, 2)
+        wait_until(lambda: succeeds(lambda: set_lock(theirs, fcntl.F_WRLCK, 0, 0)), "the lock")
+
+
+def test_a_lock_of_byte_100_outlasts_a_restart_and_a_resume(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    reader, tool = (cast.holder(each.mount / "file") for each in lab.hosts)
+    lock, unlock = (f"set_lock(f, fcntl.{kind}, 0, length=0)" for kind in ("F_WRLCK", "F_UNLCK"))
+    reader.do("set_lock(f, fcntl.F_RDLCK, 100)")
+    host.kill_daemon().start()
+    assert tool.ask(lock) is not None
+    lab.atsfs("evict", peer.mount, host.name)
+    host.wait_for_rejoin()
+    tool.do(lock)
+    lab.atsfs("resume", host.mount, check=False)
+    assert reader.ask("os.pread(f, 1, 0)") is not None
+    tool.do(unlock)
+    lab.atsfs("resume", host.mount)
+    reader.do("os.pread(f, 1, 0)")
+    assert tool.ask(lock) is not None
+    reader.do(unlock)
+    tool.do(lock)
 
 
 @pytest.mark.parametrize("held", [(100, QEMU_WRITES, 103, 201, 203), (100, 201, 203)])

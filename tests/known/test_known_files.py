@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from bare_qemu import drive
 from cast import outcome
 
 from known_issues import expect, known_issue
@@ -40,11 +41,13 @@ def test_a_reservation_outlives_a_crash(cast):
     expect(allocated(peer.mount / "file") >= 64 * MiB, "the reserved space is gone")
 
 
-@known_issue("QEMU's other bytes are locked only on their own host")
-def test_a_shared_lock_of_byte_100_keeps_out_a_peers_exclusive_lock(cast):
-    first, second = (cast.holder(host.mount / "file") for host in cast.lab().hosts)
-    first.do("set_lock(f, fcntl.F_RDLCK, 100)")
-    expect(second.ask("set_lock(f, fcntl.F_WRLCK, 0, length=0)") is not None, "both hold their locks")
+@known_issue("a guest's locks stay out of the lock record, and only a lease stands for them")
+def test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock(cast):
+    host, peer = cast.lab().hosts
+    (host.mount / "image").write_bytes(bytes(MiB))
+    cast.qemu(drive(host.mount / "image"), "-incoming", "defer")
+    tool = cast.holder(peer.mount / "image")
+    expect(tool.ask("set_lock(f, fcntl.F_WRLCK, 0, length=0)") is not None, "both hold their locks")
 
 
 @known_issue("the kernel grants a directory's lock by itself")

@@ -1,0 +1,25 @@
+# A shared lock of byte 100 met no exclusive lock on another host
+
+Broken: that locks exclude across hosts as on one. Fixed, unless the lock is a guest's. Found by the review of c8361e0.
+
+**How it showed.** One host had a shared lock of byte 100, and another an exclusive lock of the whole file, in either order.
+
+**Cause.** Each shared lock of just one of QEMU's bytes stayed out of the lock record, and only bytes 101 and 201 take a lease.
+
+**Fix.** `showing_of` (src/fuse/lock_operations.cc) tells three cases apart. A program that shows no sign of being QEMU gets an ordinary lock. One that may be
+QEMU, as its tools are, has the lock entered in the record, but takes no turns by it: the lock stays in the host's table through a fence, and the resume
+enters it again. A system emulator, known by its executable, is as before.
+
+That last case stays open. The mechanism would serve it, by one condition. But every guest shares byte 100 of its backing files, and the record has room for 64 of a
+volume's 256 hosts: on the next, the guest or libvirt's own lock would fail. Leaving the record while a lease stands for the lock would put compare-and-writes, which
+can fail, into a migration's downtime, where QEMU aborts at a failed lock. What is left does no harm to data: such a guest must take a lease before it runs, and
+the exclusive lock refuses that.
+
+**Test.** In `tests/filesystem/test_locks.py`, `test_a_shared_lock_of_a_byte_with_no_lease_meets_a_peers_exclusive_lock` and
+`test_a_lock_of_byte_100_outlasts_a_restart_and_a_resume` are granted both locks without the fix.
+`test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock` is expected to fail.
+
+**Cost.** A read and a compare-and-write for each such lock, and a compare-and-write for its unlock: some 13 commands for each image that `qemu-img` opens, and more at a
+restart or a resume. These locks can now get `ENOLCK` at the record's limits. An ordinary program that holds one is not resumed. The saved state has changed.
+
+**Attacks.** None yet.
