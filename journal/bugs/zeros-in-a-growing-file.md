@@ -1,6 +1,6 @@
 # A reader gets zeros at the end of a growing file
 
-Broken: that ordinary programs get no wrong answer. Fixed, but for the case below. Found by the tester of clients and connectors, and on a peer by
+Broken: that ordinary programs get no wrong answer. Fixed. Found by the tester of clients and connectors, and on a peer by
 the tester of the core.
 
 **How it showed.** With no fault, `tail -f` beside a writer of whole sectors printed zeros for about 1% of the bytes, and
@@ -12,8 +12,7 @@ journal, whose record goes out beside the data.
 
 **Fix.** The size is committed only once the data is back, and that of every growing write which began earlier. What a crash
 leaves beyond the end is scrubbed, as before. A write that the array fails still grows the file, since it may have landed.
-`copy_file_range` grows a file one piece at a time. Still open: the kernel sends the pieces of an asynchronous write of over
-1 MiB all at once, and one that comes late, or waits for space, shows as zeros until it lands.
+`copy_file_range` grows a file one piece at a time. The pieces of an asynchronous write were [a bug of their own](zeros-between-pieces.md).
 
 **Test.** `test_a_reader_sees_no_zeros_where_an_append_is_landing`, in `tests/filesystem/test_ends_of_files.py`, reads a
 zero without the fix. The scenario `a_new_leaf_or_map_block_costs_no_round_trip` now sets its image's size first.

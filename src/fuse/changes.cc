@@ -27,24 +27,54 @@ Task<Result<bool>> is_current(Filesystem& filesystem, Opening& opening) {
 
 // Whether a write needs no judging. Those that do are judged in the kernel's order, although the
 // pieces of one may have overtaken each other in the wait for the lease. And they wait for a resize
-// through another node, since nobody knows what end that will leave.
+// through another node, since nobody knows what end that will leave. Any write that begins beyond
+// the end keeps that order too, for grow_in_turn().
 Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, uint64_t request,
                                       uint64_t offset, bool may_append) {
   Node& node = filesystem.nodes.at(opening.node());
   std::set<uint64_t>& unjudged = node.unjudged;
   unjudged.insert(request);
   Result<bool> is_trusted = co_await is_current(filesystem, opening);
-  if (is_trusted && (!may_append || offset < node.saved.least)) is_trusted = true;
+  const bool is_no_append = !may_append || offset < node.saved.least;
+  if (is_trusted && is_no_append) is_trusted = true;
   auto end_is_unknown = [&] {
     return opening.file.resizes > 0 && guard("append_waits_for_a_resize");
   };
-  while (is_trusted == false && (*unjudged.begin() != request || end_is_unknown())) {
+  auto must_wait = [&] {
+    const bool is_first = *unjudged.begin() == request;
+    if (is_trusted == true) return !is_first && offset > opening.handle->size();
+    return is_trusted == false && (!is_first || end_is_unknown());
+  };
+  while (must_wait()) {
     co_await opening.file.judged.wait();
     is_trusted = co_await is_current(filesystem, opening);
+    if (is_trusted && is_no_append) is_trusted = true;
   }
   unjudged.erase(request);
   opening.file.judged.notify_all();
   co_return is_trusted;
+}
+
+// The pieces of an asynchronous write come all at once, and one that had overtaken another would
+// show that as zeros. So a write that begins where another will end follows it, and shares its
+// fate.
+Task<Status> grow_in_turn(Filesystem& filesystem, Opening& opening, uint64_t offset, Buffers from) {
+  auto& growths = opening.file.growths;
+  const auto growth = std::make_shared<Growth>(filesystem.host.loop());
+  const auto entry = growths.emplace(offset + total_bytes(from), growth);
+  const auto found = growths.find(offset);
+  if (found != growths.end() && found != entry && offset > opening.handle->size()) {
+    const std::shared_ptr<Growth> earlier = found->second;
+    co_await earlier->ended.wait();
+    while (earlier->outcome && opening.file.resizes > 0) co_await opening.file.judged.wait();
+    growth->outcome = earlier->outcome;
+    if (earlier->outcome && offset > opening.handle->size())
+      growth->outcome = fail(Code::superseded, "this file was truncated in the middle of a write");
+  }
+  if (growth->outcome) growth->outcome = co_await opening.handle->write(offset, from);
+  growths.erase(entry);
+  growth->ended.notify_all();
+  co_return growth->outcome;
 }
 
 // For any change but a write.
@@ -213,7 +243,8 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   CO_ASSIGN(const bool is_trusted,
             co_await is_trusted_in_turn(filesystem, opening, request.id, offset, may_append));
   const uint64_t end = offset + total_bytes(from);
-  const uint64_t true_end = std::max(opening.handle->size(), file.growing_to);
+  const uint64_t true_end =
+      std::max(opening.handle->size(), file.growths.empty() ? 0 : file.growths.rbegin()->first);
   filesystem.admitted_writes.remove(request.buffer);
   const bool was_admitted = request.note.is_admitted && guard("admitted_write_is_not_judged_again");
   if (!is_trusted && !was_admitted) {
@@ -227,10 +258,8 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   store_in_order(request.note.is_admitted, true);
   const bool grows = end > opening.handle->size();
   const Nodes::Move move = grows ? filesystem.nodes.begin_move(opening.node()) : nullptr;
-  if (grows) ++file.growing_writes, file.growing_to = std::max(file.growing_to, end);
-  const Status written = co_await opening.handle->write(offset, from);
-  ATSFS_ASSERT(!grows || (file.growing_writes > 0 && file.growing_to >= end));
-  if (grows && --file.growing_writes == 0) file.growing_to = 0;
+  const Status written = co_await (grows ? grow_in_turn(filesystem, opening, offset, from)
+                                         : opening.handle->write(offset, from));
   filesystem.admitted_writes.add(request.buffer);
   note_change(filesystem, opening);
   co_return written;
@@ -282,7 +311,7 @@ Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size)
     co_return co_await refuse(request, opening, {size});
   }
   // It changes nothing now, and must not wait behind a change that will have moved the end.
-  const bool is_moving = opening.file.growing_writes > 0 || opening.file.resizes > 0;
+  const bool is_moving = !opening.file.growths.empty() || opening.file.resizes > 0;
   if (is_doubted && size == true_size && is_moving && guard("undoing_cuts_no_later_growth")) {
     // If that change is this node's own, an answer could set the kernel back behind it.
     co_return may_lag_there ? fail(Code::interrupted, "this file is growing; make the call again")

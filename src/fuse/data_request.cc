@@ -207,7 +207,9 @@ std::optional<DataRequest> DataRequest::parse(KeptRequests::Buffer& buffer) {
 }
 
 bool DataRequest::needs_no_order(const SharedOpening& shared) const {
-  if (operation != Operation::write || !may_append(shared.is_trusted_as_qemu)) return true;
+  if (operation != Operation::write) return true;
+  if (!may_append(shared.is_trusted_as_qemu))  // but it may be a piece of one that grows the file
+    return shared.bounds && offset + bytes <= shared.bounds->last_seen;
   return shared.bounds &&
          (offset + bytes <= shared.bounds->least || !guard("worker_leaves_appends_to_the_core"));
 }

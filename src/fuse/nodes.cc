@@ -22,6 +22,7 @@ Nodes::Nodes(KeptRecords& kept) : kept_(kept) {
   for (const auto& [id, saved] : kept.all<Node::Saved>(Shelf::nodes)) {
     nodes_[id].saved = saved;
     nodes_[id].bounds->least = saved.least;
+    nodes_[id].bounds->last_seen = saved.size;
     nodes_[id].bounds->sure = saved.lags_from.value_or(UINT64_MAX);
     if (saved.is_current) current_.emplace(saved.file, id);
   }
@@ -233,6 +234,7 @@ void Nodes::save(uint64_t id) {
   const Node& node = nodes_.at(id);
   ATSFS_ASSERT(node.is_current() == current_.contains({node.saved.file, id}));
   node.bounds->least = node.saved.least;
+  node.bounds->last_seen = node.saved.size;
   kept_.put(Shelf::nodes, id, node.saved);
 }
 

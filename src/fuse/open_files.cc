@@ -248,7 +248,7 @@ Task<Status> OpenFiles::drop(Opening& opening) {
   file.openings.remove_if([&](const Opening& other) { return &other == &opening; });
   file.changed.notify_all();
   if (file.openings.empty()) {
-    ATSFS_ASSERT(file.growing_writes == 0 && file.resizes == 0 && file.awaited_notices == 0);
+    ATSFS_ASSERT(file.growths.empty() && file.resizes == 0 && file.awaited_notices == 0);
     files_.erase(id);
   }
   co_return status;

@@ -72,6 +72,14 @@ struct Opening {
   uint64_t node() const { return marks.node; }
 };
 
+// A write that is under way, and will move the end.
+struct Growth {
+  explicit Growth(Runtime& runtime) : ended(runtime) {}
+
+  Signal ended;
+  Status outcome;
+};
+
 struct OpenFile {
   OpenFile(Host& host, FileId id, UserQuota& quota)
       : queue(host.workers(), host.activity().meter(id)),
@@ -91,9 +99,9 @@ struct OpenFile {
   Semaphore lock_changes;  // held while a change of locks waits for its lease
   Signal changed;          // a lock or an opening has gone, or a resume has ended
   Signal judged;           // a write has been, or a resize has ended: see changes.h
-  uint64_t growing_writes = 0, growing_to = 0;  // those under way, and the furthest end
-  uint64_t resizes = 0;                         // the other changes under way that may move the end
-  uint64_t awaited_notices = 0;                 // by changes that are about to be answered
+  std::multimap<uint64_t, std::shared_ptr<Growth>> growths;  // by their ends
+  uint64_t resizes = 0;          // the other changes under way that may move the end
+  uint64_t awaited_notices = 0;  // by changes that are about to be answered
 };
 
 class OpenFiles {

@@ -21,6 +21,7 @@ class CachedPages;
 struct SizeBounds {
   std::atomic<uint64_t> least = 0;          // that it may have: no append starts before this
   std::atomic<uint64_t> sure = UINT64_MAX;  // it may fall short of a write that ends beyond this
+  std::atomic<uint64_t> last_seen = 0;      // the file's own size
 };
 using SharedBounds = std::shared_ptr<const SizeBounds>;
 

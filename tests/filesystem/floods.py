@@ -35,8 +35,8 @@ class Requests:
         assert ctypes.get_errno() == errno.EAGAIN, os.strerror(ctypes.get_errno())
         return False
 
-    def submit(self, kind, descriptor, offset, size=None):
-        address = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
+    def submit(self, kind, descriptor, offset, size=None, start=0):
+        address = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer, start))
         self._submit(kind, descriptor, address, size or self._size, offset)
 
     def submit_parts(self, descriptor, count):

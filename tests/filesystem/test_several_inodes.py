@@ -398,6 +398,33 @@ def test_without_its_guard_a_renewed_inode_overwrites_an_append(make_scene):
                "a seek that waits")
 
 
+@pytest.mark.parametrize("name", ["mount", "export"])
+def test_no_piece_of_an_asynchronous_write_overtakes_one_that_waits(make_scene, name):
+    """Only the first piece has a page in common with the reader."""
+    scene = make_scene()
+    requests = Requests(1, 3 * MiB)
+    with opened(scene.mount) as reader, opened(getattr(scene, name), os.O_RDWR | os.O_DIRECT) as file:
+        with behind_a_reader(scene, reader) as start:
+            write = start(requests.submit, WRITE, file, 8, 2 * MiB, 8)
+            time.sleep(1)  # for the second piece to land, if it would
+            size = os.fstat(reader).st_size
+        write.result()
+        assert (size, requests.outcomes()) == (8, {2 * MiB: 1})
+    assert scene.theirs.read_bytes() == b"A" * 8 + b"f" * 2 * MiB
+
+
+def test_a_truncate_between_the_pieces_of_a_write_leaves_no_gap(make_scene):
+    scene = make_scene()
+    requests = Requests(1, 3 * MiB)
+    with opened(scene.mount) as reader, opened(scene.export, os.O_RDWR | os.O_DIRECT) as file:
+        with behind_a_reader(scene, reader) as start:
+            calls = start(requests.submit, WRITE, file, 8, 2 * MiB, 8), start(os.truncate, scene.mount, 8)
+        for each in calls:
+            each.result()
+        requests.outcomes()
+    assert 0 not in scene.mount.read_bytes()
+
+
 def fail_a_write_beside_an_append(scene):
     with opened(scene.export) as first, opened(scene.mount) as reader, opened(scene.mount, APPEND) as second:
         with behind_a_reader(scene, reader) as start:
