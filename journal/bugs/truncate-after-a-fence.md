@@ -24,3 +24,13 @@ without the fix.
 **Attacks.** A resumed QEMU committed an overlay and shrank a disk. About 15,000 writes with bad pointers, through resumed and new
 descriptors, cut nothing off. But while a reader from before a fence stayed open, resumed or not, a new program's `ftruncate` of its
 own growth still got `EINTR`. Readers no longer count: `test_an_old_reader_does_not_cost_a_new_program_its_truncate`.
+
+**Why the rest stays open.** By reading fs/fuse. `fuse_do_truncate` (file.c) sends the size that the kernel had a moment before, with `ATTR_SIZE | ATTR_FILE`. `ftruncate` adds the
+times, but `update_mtime` (dir.c) strikes them out for just that pair, so the two requests are equal, down to the thread and the lock owner. No bound holds on how long before that
+size was read, and the write that failed need not have reached us. So a program's own truncate to a size that the kernel may have had cannot be told from one that would cut
+off an acknowledged write, except by asking again. Not built:
+
+- *Mount with a write-back cache,* which keeps the times in. The kernel then ignores every size that we give it.
+- *Trust a truncate that follows a `getxattr` of `security.capability`,* which `do_truncate` (fs/open.c) asks for and the undoing does not. A truncate that fails after that question leaves
+  the sign standing, and a kernel that asked it before direct writes too would have every undoing trusted. That would risk data to spare a retry.
+- *End the doubt at the resume,* by a child's call that takes the inode's lock. A held write has that lock, and a crowd can keep an earlier write back for any time, so the doubt would still be needed.

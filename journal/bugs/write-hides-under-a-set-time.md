@@ -12,6 +12,12 @@ second. Any change of the inode passed for a set time. Extended attributes lie o
 distance to ctime, which every other change keeps. A change of an extended attribute is followed by one of the inode. Still
 open: a writer does not hear of a time that a peer sets. It would have to ask the inode before each write.
 
+No cure for that keeps our other promises. An overwrite is one command that touches no record, so after a crash the disk is the same whether or not one followed the set time,
+unless the writer knew of that time first. Either it asks or records before each write, and no overwrite is one round trip; or the peer's `utimes` waits until the writer has heard, which
+for a stalled writer is until its takeover, and not 2 s; or every crash moves a peer's time, though no write has followed. Likewise a stalled writer that finds a peer's time in the inode cannot
+tell whether its own last write came before that or after, since no two clocks can be compared. It moves the time, which costs a backup only a needless copy. Not built: asking a writer that
+is awake through the heartbeat, as a handoff does. It would spare that writer, for a new message between hosts and a `utimes` of several heartbeats.
+
 **Test.** `test_a_write_just_before_a_crash_moves_a_time_that_was_set` and
 `test_a_change_of_an_extended_attribute_moves_ctime`, in `tests/filesystem/test_what_backups_see.py`, find the old time
 without the fix. `test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set` is expected to fail.
