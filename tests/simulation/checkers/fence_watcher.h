@@ -46,6 +46,7 @@ class FenceWatcher {
   const Geometry& geometry_;
   Timeline& timeline_;
   std::map<Incarnation, Fate*> owners_;
+  std::map<Incarnation, Duration> last_beats_;  // a restart can beat in one of its two slots
   std::set<Incarnation> deposed_;
   std::map<SlotIndex, Fate*> occupants_;  // live, or being fenced
   std::map<SlotIndex, std::string> live_names_;

@@ -43,6 +43,10 @@ void Faults::observe(Life& life, const san::AuditEvent& event) {
   if (command.operation == san::Operation::management) {
     referee_.check_reset(life, cluster_.world().elapsed() - age);
   }
+  if (command.operation == san::Operation::read && command.ranges.front().count == 1) {
+    const uint64_t slot = command.ranges.front().first - cluster_.geometry().slot_table.value;
+    if (slot < cluster_.geometry().slot_count()) referee_.note_look(life, {uint16_t(slot)});
+  }
   if (event.reply->sense == san::sense::space_allocation_failed) referee_.note_array_full(life);
   if (command.operation == san::Operation::flush && event.reply->good())
     unflushed_metadata_.clear();

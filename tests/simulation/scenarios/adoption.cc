@@ -241,6 +241,28 @@ SCENARIO(a_restart_with_every_slot_taken_keeps_only_what_is_open) {
   stage.end();
 }
 
+// Its heartbeat is in a rescue slot meanwhile.
+SCENARIO(a_slow_restart_is_not_taken_over_for_the_slot_that_it_keeps) {
+  HostWithFiles stage(seed, 2, 2);
+  Life& first = stage.life(home);
+  stage.kill();
+  Life& second = stage.cluster.start(home);
+  const san::SectorRange lease{stage.cluster.geometry().lease(stage.written.index).value, 1};
+  const Duration delay = 2 * stage.window();
+  stage.referee.note_delayed(second, delay);
+  stage.cluster.array().inject(
+      {.effect = slow,
+       .scope = {.operations = {Operation::compare_and_write}, .sectors = lease},
+       .count = 1,
+       .skip = 1,
+       .delay = delay});
+  stage.wait_until([&] { return first.fate.recovered.has_come(); }, "the slot is kept");
+  stage.wait_until([&] { return second.has_mounted() || second.is_over(); }, "the restart ends");
+  require(!second.fate.deposed.has_come(), "P8", "a host that was beating was taken over");
+  stage.carry_on();
+  stage.end();
+}
+
 // The peer sweeps after the first life while the orphan's lease is with the second's rescue slot.
 SCENARIO(an_orphan_is_freed_if_its_rescuer_dies) {
   HostWithFiles stage(seed, 2, 2);

@@ -314,5 +314,42 @@ SCENARIO(a_victim_that_another_has_drained_costs_no_reset) {
   stage.finish();
 }
 
+// No look at a slot can be part of the reset that follows it, so the referee must allow for this.
+SCENARIO(a_victim_may_be_drained_between_a_look_and_a_reset) {
+  using enum san::Operation;
+  ClusterOptions options = small_cluster(seed, 4);
+  options.qualified = false;
+  Stage stage(options);
+  san::Array& array = stage.cluster.array();
+  auto hold = [&](size_t host, san::Operation operation) {
+    return array.inject({hold_in_fabric, {stage.life(host).machine().name, {}, {operation}}});
+  };
+  CheckedFile& image = stage.create(3, "image");
+  stage.populate(image, 0, 1);
+  hold(1, reserve_in);
+  const san::FaultId first = hold(2, reserve_in), second = hold(3, reserve_in);
+  stage.faults.crash(stage.life(0));
+  stage.begin(stage.cluster.volume(1).evict("h0"));
+  stage.cluster.run_for(50ms);
+  stage.faults.crash(stage.life(1));
+  stage.begin(stage.cluster.volume(2).evict("h1"));
+  stage.cluster.run_for(50ms);
+  stage.begin(stage.cluster.volume(3).evict("h0"));
+  stage.cluster.run_for(50ms);
+  const san::FaultId busy = hold(3, write);
+  stage.begin(image.write(0, page_bytes));
+  array.clear(second);
+  stage.cluster.run_for(20ms);
+  array.clear(first);
+  stage.cluster.run_for(20ms);
+  stage.begin(stage.cluster.volume(2).evict("h0"));
+  stage.cluster.run_for(100ms);
+  auto resets = [&] { return array.counters().at("h3")[size_t(management)].commands; };
+  require(stage.life(0).fate.shut_out.has_come() && resets() == 0, "progress", "there is no race");
+  stage.wait_until([&] { return resets() > 0; }, "the late reset is sent");
+  array.clear(busy);
+  stage.finish();
+}
+
 }  // namespace
 }  // namespace atsfs::sim
