@@ -456,6 +456,8 @@ Task<Status> LeaseHolder::renew(Tenure tenure) {
   CO_TRY(check_tenure(tenure));
   CO_TRY(co_await content_->publish());
   if (!guard("map_blocks_freed_in_new_tenure")) co_return ok();
+  CO_TRY(check_not_closing());
+  CO_TRY(co_await content_->map()->record_release());
   CO_TRY(co_await lease_.renew(has_stored_root()));
   co_await load();
   co_return condition_ == Condition::deleted ? ok() : usability();

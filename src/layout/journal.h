@@ -45,6 +45,12 @@ struct JournalRecord {
     codec(self.change, self.file, self.file_tenure, self.logical, self.count, self.block,
           self.region_tenure, self.value);
   }
+  // Says that the file's map has all of its earlier records, and that its lease may since have gone
+  // to another host. To an older atsfs it is an empty discard, of a tenure that no lease ever has.
+  static JournalRecord release_of(FileIndex file) {
+    return {.change = Change::discard, .file = file};
+  }
+  bool is_release() const { return file_tenure == Tenure{}; }
   bool is_valid(const Geometry& geometry) const;
   // +1 if it takes `block` from its region, -1 if it gives it back, else 0.
   int used_change() const;

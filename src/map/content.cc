@@ -360,7 +360,8 @@ Task<Status> Content::finish() {
   if (has_reserved || failed_end_ > 0) (void)co_await scrub();
   if (root().unclean && !scrub_due_ && failed_end_ == 0) map_->amend_root().unclean = false;
   touched_ = is_marked_as_changed_ = false;
-  co_return co_await publish();
+  CO_TRY(co_await publish());
+  co_return co_await map_->record_release();
 }
 
 }  // namespace atsfs

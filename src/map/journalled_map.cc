@@ -82,6 +82,20 @@ void JournalledMap::commit(JournalRecord record, HeldRegion* region) {
   if (region) region->apply(record, last_record_);
 }
 
+Task<Status> JournalledMap::record_release() {
+  Journal& journal = context_.journal;
+  const Duration deadline = context_.deadline(context_.session.patience());
+  while (journal.may_be_replayed(last_record_)) {
+    if (release_record_ > last_record_) co_return co_await journal.written(release_record_);
+    if (journal.has_room()) {
+      release_record_ = journal.append(JournalRecord::release_of(root().file.index));
+      co_return co_await journal.written(release_record_);
+    }
+    CO_TRY(co_await journal.wait_for_checkpoint(deadline));
+  }
+  co_return ok();
+}
+
 void JournalledMap::note_unsettled(const JournalRecord& record) {
   std::scoped_lock lock(mutex_);
   while (!unsettled_.empty() && context_.journal.is_written(unsettled_.front().until)) {

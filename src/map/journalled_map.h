@@ -41,6 +41,8 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
 
   // The maps share their flushes. Only one caller at a time may pass more than one.
   static Task<Status> checkpoint(std::vector<std::shared_ptr<JournalledMap>> maps, Lane lane);
+  // Between a tenure's last checkpoint and its end, for a replay that finds the lease destroyed.
+  Task<Status> record_release();
   // The tenure is over.
   void retire() { retired_ = true; }
 
@@ -58,7 +60,7 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   ImageContext& context_;
   const Tenure tenure_;
   Unpublished unpublished_;
-  Sequence last_record_;
+  Sequence last_record_, release_record_;
   std::deque<Unsettled> unsettled_;  // oldest first, under the lock
   bool is_written_to_ = false, read_ahead_begun_ = false, retired_ = false;
   Semaphore checkpointing_;

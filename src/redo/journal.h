@@ -34,6 +34,8 @@ class Journal {
   Sequence append(const JournalRecord& record);
 
   bool is_written(Sequence end) const { return end <= written_end_; }
+  // Whether a replay could still meet a record before `end`.
+  bool may_be_replayed(Sequence end) const { return heartbeat_.announced().journal_tail < end; }
   SharedMark& written_mark() { return written_mark_; }  // for any thread
   // Fails if the array refuses a write of the journal that was sent after this call. The records
   // stay queued, so they may yet land.

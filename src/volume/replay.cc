@@ -149,11 +149,14 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPa
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }
 
-// A tenure ends only once the root page reflects all of its records. So if the newer copy lacks one
-// the victim still holds the file, and if it has a later tenure it does not. The older shows
-// nothing, since the array may have lost a write of it, and beside a spoilt copy it may be either.
+// The journal says if the victim may have let go, unless an older atsfs wrote it. Then only the
+// root page shows that, since a tenure ends only once it reflects all of its records. So if the
+// newer copy lacks one the victim still holds the file, and if it has a later tenure it does not.
+// The older shows nothing, since the array may have lost a write of it, and beside a spoilt copy it
+// may be either.
 Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, FileIndex index,
                                   Records records) {
+  if (records.back().record.is_release()) co_return ok();
   const Geometry& geometry = session.geometry();
   const Tenure tenure = records.back().record.file_tenure;
   std::erase_if(records, [&](const auto& entry) { return entry.record.file_tenure != tenure; });
@@ -184,6 +187,7 @@ Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex ind
   Claim<LeaseRecord> lease(session, session.geometry().lease(index), Lane::recovery);
   CO_ASSIGN(const bool is_intact, co_await load_unless_destroyed(session, lease));
   if (!is_intact) co_return co_await replay_with_no_lease(session, victim, index, records);
+  std::erase_if(records, [](const SequencedRecord& entry) { return entry.record.is_release(); });
   if (std::erase_if(records, [&](const SequencedRecord& entry) {
         return !lease->in_use ||
                !still_holds(victim, lease->writer, entry.record.file_tenure, lease->tenure);

@@ -1,6 +1,7 @@
 // A takeover goes past a destroyed lease or region, and gives up no record for it.
 #include <gmock/gmock.h>
 
+#include "layout/journal.h"
 #include "tests/check/scene.h"
 
 namespace atsfs::check {
@@ -14,6 +15,20 @@ SlotState state_after_a_crash(Scene& scene, Sector destroyed, uint64_t sectors =
   scene.garble(destroyed, sectors);
   scene.run_for(1min);
   return scene.peek<SlotRecord>(slot).state;
+}
+
+// Leaves the journal as an older atsfs would have.
+void wipe_record_of_release(Scene& scene) {
+  const Geometry& geometry = scene.geometry();
+  const Incarnation host = scene.volume(0).incarnation();
+  Sequence next = scene.peek<SlotRecord>(geometry.slot(host.slot)).bulletin.journal_tail;
+  for (Bytes bytes(page_bytes);; ++next) {
+    scene.array().peek(geometry.journal(host.slot, next), bytes);
+    if (must(decode_journal_page(bytes, geometry, host, next)).value().records[0].is_release())
+      break;
+  }
+  scene.wipe(
+      PageAddress{{geometry.journal(host.slot, next, 0), geometry.journal(host.slot, next, 1)}});
 }
 
 void repair_and_mount(Scene& scene) {
@@ -43,9 +58,11 @@ TEST(DamagedTakeover, GoesOnAndKeepsTheData) {
 
 TEST(DamagedTakeover, WritesNoMapThatTheVictimHadReleased) {
   Scene scene;
+  scene.run_for(3s);
   auto handle = must(scene.run(scene.volume(0).open(scene.a)));
   scene.write(*handle, 301);
   must(scene.run(handle->close()));
+  wipe_record_of_release(scene);
   const PageAddress root = scene.root_of(scene.a);
   Bytes before(page_bytes), after(page_bytes);
   scene.array().peek(root.copies[0], before);
@@ -58,7 +75,7 @@ TEST(DamagedTakeover, WritesNoMapThatTheVictimHadReleased) {
   EXPECT_TRUE(scene.has_data(1, "/a.raw", 301));
 }
 
-void expect_no_write_to_a_released_map(int stale_copies) {
+void expect_no_write_to_a_released_map(int stale_copies, bool is_recorded = true) {
   Scene scene;
   auto handle = must(scene.run(scene.volume(0).open(scene.a)));
   scene.write(*handle, 0);
@@ -68,6 +85,7 @@ void expect_no_write_to_a_released_map(int stale_copies) {
   scene.array().peek(root.copies[0], stale);
   scene.write(*handle, 301);
   must(scene.run(handle->close()));
+  if (!is_recorded) wipe_record_of_release(scene);
   for (int copy = 0; copy < stale_copies; ++copy) scene.array().poke(root.copies[copy], stale);
   EXPECT_EQ(state_after_a_crash(scene, scene.geometry().lease(scene.a.index)),
             SlotState::recovered);
@@ -75,7 +93,9 @@ void expect_no_write_to_a_released_map(int stale_copies) {
   EXPECT_TRUE(stale == after) << "the replay wrote the map";
 }
 
-TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopy) { expect_no_write_to_a_released_map(1); }
+TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopy) {
+  for (const bool is_recorded : {true, false}) expect_no_write_to_a_released_map(1, is_recorded);
+}
 
 TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopyAndASpoiltOne) {
   Scene scene;
@@ -87,6 +107,7 @@ TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopyAndASpoiltOne) {
   scene.array().peek(root.copies[0], stale);
   scene.write(*handle, 301);
   must(scene.run(handle->close()));
+  wipe_record_of_release(scene);
   scene.array().poke(root.copies[0], stale);
   scene.array().poke(root.copies[1], Bytes(page_bytes, 0xA5));
   EXPECT_EQ(state_after_a_crash(scene, scene.geometry().lease(scene.a.index)), SlotState::fencing);
@@ -94,8 +115,7 @@ TEST(DamagedTakeover, NorOneWhoseRootHasAStaleCopyAndASpoiltOne) {
   EXPECT_TRUE(stale == after) << "the replay wrote the map";
 }
 
-// A known issue. test_open_repair_issues.py runs it, and expects it to fail.
-TEST(DamagedTakeover, DISABLED_NorOneWhoseRootHasTwo) { expect_no_write_to_a_released_map(2); }
+TEST(DamagedTakeover, NorOneWhoseRootHasTwo) { expect_no_write_to_a_released_map(2); }
 
 // As after a checkpoint whose root is ahead of a leaf. A peer might hold the file by now.
 TEST(DamagedTakeover, LeavesTheJournalToARepairIfNothingShowsTheHolder) {

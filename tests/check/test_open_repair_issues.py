@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from known_issues import expect, known_issue
-from processes import ROOT, program
+from processes import program
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
 from raw_initiator import REGISTER, Initiator  # noqa: E402
@@ -39,11 +39,3 @@ def test_a_restored_superblock_keeps_the_later_deadlines(make_lab):
         stranger.write(0, backup, fua=True)
     lab.atsfs("check", lab.url, "--repair", "--yes")
     expect(lab.json("status", lab.url)["volume"]["stale_window_seconds"] == 3600, "the old window is back")
-
-
-@known_issue("with no lease, old copies of the root page pass for a sign that the dead host holds the file")
-def test_a_replay_leaves_a_released_map_alone_though_both_copies_of_its_root_are_old():
-    done = subprocess.run([ROOT / "build/tests/atsfs_check_scene_test", "--gtest_also_run_disabled_tests",
-                           "--gtest_filter=DamagedTakeover.*RootHasTwo"], capture_output=True, text=True)
-    expect("the replay wrote the map" not in done.stdout, "a peer may have held the file")
-    assert "[  PASSED  ] 1 test." in done.stdout

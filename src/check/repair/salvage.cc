@@ -56,6 +56,7 @@ SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
     next = sequence + 1;
     if (!page) continue;
     for (const JournalRecord& record : page->records) {
+      if (record.is_release()) continue;
       journal.records[{record.file, record.file_tenure}].push_back({sequence, record});
       if (record.used_change() == 0) continue;
       journal.bitmap_changes[{geometry.region_of(record.block), record.region_tenure}].push_back(
