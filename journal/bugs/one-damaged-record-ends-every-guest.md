@@ -20,4 +20,4 @@ and kept every fsynced write. Two stuck at a file with no checkpoint, and one at
 **One old copy of the root makes the replay write a live peer's map.** With that write delayed, 10 of 10 fsynced writes were gone from a file that the repair set aside. c8361e0 keeps them.
 That is mended: only the newer copy now shows who holds the file. `DamagedTakeover.NorOneWhoseRootHasAStaleCopy` fails without that.
 With either copy old and the lease destroyed, 3 of 3 runs now kept all 10 writes. **If both are old, or one is old and the other destroyed, the replay still writes a live peer's map:**
-with that write delayed, 4 of 4 runs lost all 10, from a file that the repair set aside. c8361e0 keeps them. It takes three damaged records of one file.
+with that write delayed, 4 of 4 runs lost all 10, from a file that the repair set aside. c8361e0 keeps them. It takes three damaged records of one file. [That is fixed too](replay-guesses-a-release.md).

@@ -1,15 +1,16 @@
 # A host whose slot cannot be read hangs
 
-Broken: P5, and that damage fails only the files that it concerns. Open. Found by the review of c8361e0.
+Broken: P5, and that damage fails only the files that it concerns. The hang is fixed, and the rest is open. Found by the review of c8361e0.
 
 **How it showed.** With a medium error on its slot, a host's requests got no answer, and no peer took it over.
 
 **Cause.** Its heartbeats fail, so it waits to be confirmed. A takeover begins with a write to that same sector.
 
-**Fix.** None yet. The host could fence itself, which would give its guests errors, but free no image.
+**Fix.** The host fences itself once its heartbeats have failed for the stale window, if the array reads sector 0 and not the slot. That frees no image: the slot is the only place
+that says who may replay, and a plain write to mend it could undo a takeover that nobody can read.
 
-**Test.** `test_a_host_whose_slot_cannot_be_read_answers_its_guests`, which is expected to fail.
+**Test.** `test_a_host_whose_slot_cannot_be_read_answers_its_guests`, whose read hangs without the fix. `test_the_images_of_a_host_whose_slot_cannot_be_read_are_freed` is expected to fail.
 
-**Cost.** None.
+**Cost.** If the array mends the sector after the stale window, the guests have had errors and must be resumed. They used to go on, unless a peer was quicker.
 
-**Attacks.** There is no fix to attack.
+**Attacks.** None yet.

@@ -77,6 +77,23 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
     if (!must_read_back) co_return expected;
 
     Result<SectorBytes> now = co_await fetch();
+    if (now && *now == desired) {
+      // A copy that did not report its win promises no FUA, and one that was cut off may be the
+      // reason for a miscompare.
+      const bool may_be_cached = session_.device().info().volatile_cache;
+      const bool proves_it = won && may_be_cached && guard("miscompare_promises_no_fua");
+      if (proves_it && attempt < max_tries) {
+        expected = desired;
+        continue;
+      }
+      if (proves_it) won = fail(Code::io, "the array keeps losing a claim; check the paths");
+      if (!won && !may_wait_for_a_flush(session_, address_, lane_)) co_return fail(won.error());
+      if (!won && may_be_cached) {
+        CO_TRY(co_await session_.barrier(lane_));
+        // The cache may have been lost just before the flush.
+        if (guard("claim_is_read_after_its_flush")) now = co_await fetch();
+      }
+    }
     const bool may_overwrite = now && damage == Damage::overwrite;
     const bool may_be_the_next_volumes = may_overwrite &&
                                          !is_of_volume(*now, session_.geometry()) &&
@@ -89,8 +106,6 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
                     .is_last_try = attempt == max_tries})) {
       case Settlement::won:
         reached("lost_reply_had_won");
-        if (!won && !may_wait_for_a_flush(session_, address_, lane_)) co_return fail(won.error());
-        if (!won) CO_TRY(co_await session_.barrier(lane_));  // a failed command promises no FUA
         co_return desired;
       case Settlement::lost:
         co_return now;

@@ -170,13 +170,15 @@ Task<Status> Journal::advance_tail(Mark mark) {
   if (used_pages() > session_.geometry().journal_capacity / 4) {
     CO_TRY(co_await heartbeat_.announce());
   }
+  are_checkpoints_failing_ = false;
   checkpointed_.notify_all();
   co_return ok();
 }
 
 Task<Status> Journal::wait_for_checkpoint(Duration deadline) {
   if (refusal_) CO_TRY(co_await written(end()));
-  if (heartbeat_.healthy_time() > deadline) {
+  const bool may_give_up = are_checkpoints_failing_ || !guard("write_outwaits_a_checkpoint");
+  if (may_give_up && heartbeat_.healthy_time() > deadline) {
     co_return fail(Code::not_ready, "checkpoints are not finishing; see this host's log");
   }
   reached("waited_for_checkpoint");

@@ -43,6 +43,7 @@ Task<> Checkpointer::run() {
     Status status = co_await checkpoint();
     took = runtime.now() - began;
     if (status || session_.is_fenced()) continue;
+    journal_.note_failed_checkpoint();
     spdlog::warn("a checkpoint failed, and will be tried again: {}", status.error().message);
     (void)co_await session_.sleep(session_.beat_interval() / 4);
   }

@@ -59,13 +59,17 @@ TEST_P(EachDamage, IsFoundAndRepaired) {
 }
 
 // Host 0 dies with fsynced mappings that are only in its journal, and host 1 has left.
-void crash_with_a_journal(Scene& scene) {
-  must(scene.unmount(1));
+void crash_alone_with_a_journal(Scene& scene) {
   auto handle = must(scene.run(scene.volume(0).open(scene.a)));
   scene.run_for(3s);
   for (uint32_t mebibyte : {5, 400, 500'000}) scene.write(*handle, mebibyte);
   scene.crash(0);
   ASSERT_GE(scene.check().journal_records, 5);
+}
+
+void crash_with_a_journal(Scene& scene) {
+  must(scene.unmount(1));
+  crash_alone_with_a_journal(scene);
 }
 
 void expect_journal_applied(Scene& scene, const std::string& path) {
@@ -280,8 +284,9 @@ TEST(Repair, AppliesAJournalThatIsNewerThanARestoredSlot) {
   Bytes backup(2 * MiB);
   scene.array().peek({}, backup);
   backup.resize(scene.geometry().journal_area.value * sector_bytes);
-  must(scene.mount_all());
-  crash_with_a_journal(scene);
+  // Not the other: the restore would wipe out all trace of that life, and its number come again.
+  must(scene.mount(0));
+  crash_alone_with_a_journal(scene);
   scene.array().poke({}, backup);
   must(scene.repair());
   expect_fate(scene, {});

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 import relay
-from cast import outcome, place_of_write
+from cast import comes_true, outcome, place_of_write
 
 from known_issues import expect, known_issue
 from lab_host import Host
@@ -126,3 +126,13 @@ def test_a_path_that_is_slow_only_for_data_is_avoided(cast):
         slow = lab.san.fault("slow", op="read", sectors=f"{place_of_write(lab, PIECE)}+1", portal=portal, delay="1s")
         expect(outcome(guest, "for _ in range(40): os.pread(f, 4096, 0)") is None, "reads keep taking the slow path")
         lab.san.clear(slow)
+
+
+@known_issue("a takeover begins with a write to that very sector")
+def test_the_images_of_a_host_whose_slot_cannot_be_read_are_freed(cast):
+    lab = cast.lab(stale_window="3s")
+    host, peer = lab.hosts
+    cast.holder(host.mount / "image").do(SAVE.format("A"))
+    slot = lab.json("inspect", lab.url, "slot", host.name)["records"][0]["sector"]
+    lab.san.fault("medium-error", sectors=f"{slot}+1")
+    expect(comes_true(lambda: peer.counters()["takeovers"], 10), "the host is not taken over")

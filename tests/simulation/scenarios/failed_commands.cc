@@ -20,6 +20,42 @@ void must_fail(Stage& stage, Task<Result<T>> request) {
   require(!stage.cluster.run(std::move(request)), "progress", "the fault missed its request");
 }
 
+// One claim of a rename, by the seed, reaches the cache and fails before its FUA is done.
+void rename_with_a_cached_claim(uint64_t seed, san::Effect failure, bool cuts_before_the_flush) {
+  Stage stage(small_cluster(seed, 2));
+  stage.close(stage.create(0, "old"));
+  stage.cluster.run_for(3s);
+  const Geometry& geometry = stage.cluster.geometry();
+  stage.referee.note_failing_commands();
+  uint64_t claims = 0;
+  const uint64_t chosen = 1 + seed % 4;
+  auto cut = [&] { stage.faults.power_cut({san::PowerCut::Loss::everything}); };
+  stage.cluster.intercept = [&](Life&, const san::CommandView& command) -> san::Treatment {
+    if (command.operation == Operation::flush && claims >= chosen &&
+        std::exchange(cuts_before_the_flush, false)) {
+      stage.faults.later(1ms, cut);
+      return {hold_inside};
+    }
+    const bool is_a_claim = command.operation == Operation::compare_and_write &&
+                            command.ranges.front().first >= geometry.file_table.value;
+    if (!is_a_claim || ++claims != chosen) return {};
+    return {.effect = failure, .lacks_fua = true};
+  };
+  stage.must(stage.client(0).rename(in_root("old"), in_root("new"), RenameMode::replace));
+  stage.cluster.intercept = nullptr;
+  cut();
+  stage.close(stage.open(1, "new"));
+  stage.finish();
+}
+
+SCENARIO(a_claim_that_was_cut_off_is_made_durable) {
+  rename_with_a_cached_claim(seed, abort_late, false);
+}
+
+SCENARIO(a_claim_that_failed_is_not_lost_before_its_flush) {
+  rename_with_a_cached_claim(seed, fail_late, true);
+}
+
 SCENARIO(half_a_zeroing_does_not_outlive_the_region) {
   ClusterOptions options = small_cluster(seed, 2);
   options.array.unmap_zeroes = false;  // so each run of blocks takes a command of its own
@@ -45,6 +81,20 @@ SCENARIO(half_a_zeroing_does_not_outlive_the_region) {
   reconnect(stage, stage.life(0));
   stage.must(image.verify());
   stage.cluster.intercept = nullptr;
+  stage.finish();
+}
+
+// Heartbeats carry FUA, so they go on, and the host's patience runs out.
+SCENARIO(a_full_journal_outwaits_a_stall_of_flushes) {
+  Stage stage(small_cluster(seed, 1));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.faults.hinder(stage.life(0), {hold_inside, {.operations = {Operation::flush}}, 90s});
+  const Duration began = stage.cluster.world().elapsed();
+  for (uint64_t page = 0; page < 2 * stage.cluster.geometry().journal_capacity; ++page) {
+    stage.must(image.truncate(block_bytes + page * page_bytes), "P8");
+  }
+  require(stage.cluster.world().elapsed() > began + 80s, "progress", "the journal never filled");
   stage.finish();
 }
 

@@ -1,0 +1,18 @@
+# A replay with no lease guessed who held the file
+
+Broken: P1. Fixed, for journals that this version has written. Found by a tester.
+
+**How it showed.** A lease was destroyed, and the array had put back an old root page in both places. The replay wrote a live peer's map, and 10 of 10 fsynced writes were gone.
+
+**Cause.** [With no lease](one-damaged-record-ends-every-guest.md), a root page that lacked a record was taken for proof that the victim still held the file.
+
+**Fix.** Between a tenure's last checkpoint and its end, the journal gets a record of the release, if a replay could still meet the file's records. A replay that finds it last
+leaves the file alone. It is an empty `discard` of tenure 0, which every version passes over, so it needs no feature. For the same reason its absence proves nothing, and the
+older rules still decide then.
+
+**Test.** `DamagedTakeover.NorOneWhoseRootHasTwo`; without the fix the replay writes the map. Its neighbours wipe the record, and so still test the older rules.
+
+**Cost.** One more write of the journal in the close or handoff of a file whose map has changed in the last second or two. If the array refuses that write, the release waits
+as it does for a failed checkpoint.
+
+**Attacks.** None yet.

@@ -1,0 +1,15 @@
+# A stall of flushes failed writes with EAGAIN
+
+Broken: P8. Fixed. Found by the review of c8361e0, and shown by a tester.
+
+**How it showed.** Only SYNCHRONIZE CACHE stalled, for 90 s. The journal filled, and after 75 s a write got "checkpoints are not finishing".
+
+**Cause.** Heartbeats went on, so the deadline of a wait for a checkpoint ran, although the checkpoint had not failed.
+
+**Fix.** The deadline counts only while the last checkpoint has failed.
+
+**Test.** `a_full_journal_outwaits_a_stall_of_flushes`, which breaks P8 without the guard `write_outwaits_a_checkpoint`.
+
+**Cost.** Such a write waits for a stuck flush as for any command.
+
+**Attacks.** None yet.
