@@ -238,6 +238,7 @@ Task<Status> Daemon::shut_down() {
   TimerId deadline = loop_.schedule(
       longest_shutdown, [this] { rejoiner_.abandon("the array did not answer in time"); });
   saved_state_.descriptors().stop_awaiting_keeper();
+  if (started_services_ > 0) volume()->hurry();
   co_await control_.stop();
   while (started_services_ > 0) co_await services_[--started_services_]->stop();
   cap_watch_.stop();

@@ -8,9 +8,9 @@
 namespace atsfs {
 namespace {
 
-constexpr int quick_view_attempts = 64;
+constexpr int quick_view_attempts = 64, view_attempts_in_a_hurry = 3;
 constexpr Duration pause_between_views = 10ms;
-// Short, since neither a signal nor the daemon's stop ends a read.
+// Short, since no signal ends a read.
 constexpr Duration wait_for_a_lasting_view = 10s;
 // Long enough for a host to count its guests again, and to say so.
 constexpr Duration wait_for_a_guests_end = 5s, look_for_a_guests_end = 200ms;
@@ -88,6 +88,7 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
     if (is_true && has_moved_on(handle, *view)) co_return fail(disk_has_moved_on());
     if (is_true) co_return result;
     if (buffer) buffer->drop();
+    if (attempt >= view_attempts_in_a_hurry && image.context().is_hurried) break;
   }
   co_return fail(view_keeps_changing());
 }

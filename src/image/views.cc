@@ -77,6 +77,11 @@ Task<Result<bool>> Views::load() {
     if (changes) break;
     CO_ASSIGN(root, co_await read_root(session_, id_, records.lease.has_root));
   } while (must_read_on());
+  // A writer has come since, and its checkpoint may have sent that root ahead of its leaves.
+  if (root.page.applied_tenure > records.lease.tenure) {
+    CO_ASSIGN(const FileRecords now, co_await read_file(session_, id_));
+    if (now.lease.writer && now.lease.tenure == root.page.applied_tenure) co_return false;
+  }
   if (lease_holder_.moves() != moves) co_return false;
   if (changes && ends_too_soon(journal, *changes, root.page)) co_return false;
 

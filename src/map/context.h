@@ -34,6 +34,7 @@ struct ImageContext : LeaseContext {
   Semaphore patching{session.runtime(), max_patches_per_host};
   Lineage lineage;             // known once it has joined
   bool records_times = false;  // see names/attributes.h
+  bool is_hurried = false;     // see Volume::hurry()
   uint64_t first_writes = 0, blocks_freed = 0;
 };
 

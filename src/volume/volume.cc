@@ -432,6 +432,8 @@ void Volume::tend_stranded_guests(std::map<FileId, Tenure> unleased) {
     parts_->session.background().spawn(parts_->tend_stranded_guests(std::move(unleased)));
 }
 
+void Volume::hurry() { parts_->context.is_hurried = true; }
+
 Task<Status> Volume::forget_stranded_guests(FileId file) {
   const std::shared_ptr<Image> image = parts_->images.get(file);
   co_return co_await image->lease_holder().forget_stranded_guests();

@@ -172,6 +172,8 @@ class Volume {
   Task<Status> handoff(FileId file, std::string host, HandoffMode mode);
   // Cancels a handoff only if it names `host`.
   Task<Status> cancel_handoff(FileId file, std::string host);
+  // For a host that is about to leave: a read that a writer keeps starving fails at once.
+  void hurry();
   // See lease/stranded_guests.h. False if this volume does not record them yet.
   bool announce_stopped_guests(std::span<const FileId> files);
   // The guests that this life has itself taken a file from. The caller drops those that have ended.

@@ -107,3 +107,50 @@ def test_a_starved_read_does_not_hold_up_a_stop_for_long(cast):
     time.sleep(2)
     peer.signal(signal.SIGTERM)
     peer.wait_for_exit(50)
+
+
+def test_nor_do_many(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "file").do("os.write(f, b'x' * MiB)")
+    reader = cast.holder(peer.mount / "file", "os.O_RDONLY").do("import threading")
+    writer.begin("while True: os.pwrite(f, b'x' * 100, MiB); os.ftruncate(f, MiB + 1)")
+    lab.san.fault("slow", host=peer.name, op="read", delay="20ms")
+    reader.do("for _ in range(256): threading.Thread(target=os.pread, args=(f, MiB, 0)).start()")
+    time.sleep(2)
+    peer.signal(signal.SIGTERM)
+    assert peer.wait_for_exit(90) == 0
+
+
+def test_a_root_that_is_ahead_of_its_leaf_shows_no_zeros(make_lab):
+    lab = make_lab(hosts=2, size="16G", grace="60s", stale_window="60s")
+    (writer, reader), end = lab.hosts, 300 * MiB
+
+    def stall(host, op, *record):
+        pages = lab.json("inspect", None, *record)["records"]
+        return [lab.san.fault("stall", host=host.name, op=op, sectors=f"{page['sector']}+8") for page in pages]
+
+    def append():
+        with opened(writer.mount / "file", os.O_WRONLY | os.O_APPEND) as file:
+            os.write(file, b"B" * 4096)
+
+    def size_in_root():
+        return max(page["fields"]["size"] for page in lab.json("inspect", None, "root", "/file")["records"])
+
+    with opened(writer.mount / "file") as file:
+        os.pwrite(file, b"A" * 4096, end - 4096)
+    wait_until(lambda: lab.json("ls")["files"][0]["holder"] is None, "the release")
+    with opened(reader.mount / "file", os.O_RDONLY | os.O_DIRECT) as file, ThreadPoolExecutor(2) as threads:
+        time.sleep(2)  # until its view has expired
+        try:
+            roots = stall(reader, "read", "root", "/file")
+            stall(writer, "write", "leaf", "/file", "300")
+            reading = threads.submit(os.pread, file, 4096, end)
+            lab.san.wait_until_held(2)
+            threads.submit(append)
+            wait_until(lambda: size_in_root() > end, "the root")
+            for fault in roots:
+                lab.san.clear(fault)
+            assert reading.result(60) in (b"", b"B" * 4096)
+        finally:
+            lab.san.clear()

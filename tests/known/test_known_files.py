@@ -99,3 +99,14 @@ def test_an_fsync_does_not_wait_behind_a_write_that_waits_for_space(cast):
         block += 1
     if answer == "no answer":
         expect(outcome(syncer, "os.fsync(f)", seconds=5) is None, "the fsync waits too")
+
+
+@known_issue("any reuse of a file's blocks voids every read of it that is under way")
+def test_a_slow_reader_is_not_starved_by_a_peer_that_keeps_trimming(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "file").do("os.write(f, b'x' * MiB)")
+    reader = cast.holder(peer.mount / "file", "os.O_RDONLY")
+    writer.begin("while True: os.pwrite(f, b'y' * 100, 2 * MiB); os.ftruncate(f, MiB)")
+    lab.san.fault("slow", host=peer.name, op="read", delay="10ms")
+    expect(outcome(reader, "answer = os.pread(f, 1, 0)") == b"x", "bytes that never change cannot be read")
