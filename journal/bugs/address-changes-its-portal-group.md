@@ -1,17 +1,21 @@
-# An address that changes its portal group between two lives lets old writes in
+# An address that changes its portal group between two lives let old writes in
 
-P3 is broken. Open. Found by the tester of the fixes to sessions and the operator's tools.
+P3 was broken. Fixed. Found by the tester of the fixes to sessions and the operator's tools.
 
 **How it showed.** By reading, and then in the test: a host is taken over, its address passes to the array's other port,
 and it starts again. On an array with one registration for all ports, its old writes land.
 
-**Cause.** A name is bound to an address. The portal group is remembered only within one life.
+**Cause.** A name was bound to an address. The portal group was remembered only within one life.
 
-**Fix.** None yet. A given name's lock could keep the group, but the host could then not log in until the address came
-back, and a default name has no such file.
+**Fix.** An address at another group is another portal, and so gets another name. Only a login shows the group, so a
+path whose first login finds its name bound elsewhere logs in anew, before it registers. A given name's file keeps the
+group with each seat, and the path takes another seat. A default name lasts as long as the run directory, where a link
+notes the first group of each address; at any other, the group goes into the name. A command that could only borrow the
+host's own name is refused, and a seat is not freed by a login at another group.
 
-**Test.** `test_nor_does_a_name_move_with_its_address` is expected to fail.
+**Test.** `test_nor_does_a_name_move_with_its_address`, with either kind of name. With its guard off the old writes land.
 
-**Cost.** None.
+**Cost.** A second login where an address has moved, and a name more for the array to admit, if it wants one for each
+session. The old seats stay bound. The group takes four bytes of a binding that were zero.
 
 **Attacks.** None yet.

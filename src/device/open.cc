@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <filesystem>
 #include <fstream>
 #include <numeric>
 #include <sstream>
@@ -54,7 +55,8 @@ std::string initiator_name(const OpenOptions& options, const Identity& identity,
   std::string name = options.initiator_name;
   if (name.empty()) {
     // No name is ever used at two portals, where its key could admit what was sent to the other.
-    const uint64_t portal = guard("name_stays_at_its_portal") ? portal_id(login) : 0;
+    uint64_t portal = guard("name_stays_at_its_portal") ? portal_id(login) : 0;
+    if (const auto& group = login.portal_group) portal ^= XXH3_64bits(group->data(), group->size());
     std::string host = options.host_name.empty() ? "observer" : options.host_name;
     name = fmt::format("iqn.2027-01.dev.atsfs:{}:{:016x}", as_part_of_iscsi_name(host),
                        identity.number ^ portal);
@@ -80,8 +82,10 @@ Result<std::string> read_secret(const std::string& file) {
 
 using Paths = std::vector<std::unique_ptr<Path>>;
 
-Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const OpenOptions& options,
-                                        const Identity& identity, IscsiLogin login, size_t seat) {
+using Names = IscsiPath::Names;
+
+Result<Names> names_for(EventLoop& loop, const OpenOptions& options, const Identity& identity,
+                        IscsiLogin login, size_t seat) {
   ASSIGN(login.chap_secret, read_secret(options.chap_secret_file));
   login.lock = identity.lock;
   login.seat = seat;
@@ -96,17 +100,60 @@ Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const OpenOptions& opti
   }
   // The lock of NAME:observer gives no right to NAME.
   if (options.initiator_name.empty() || (identity.has_observers_name && login.lock)) {
-    return std::make_unique<IscsiPath>(loop, login);
+    return Names{login};
   }
 
   IscsiLogin plain = login;
   plain.initiator = options.initiator_name;
   plain.naming = options.role == KeyKind::observer && !bound ? Naming::borrowed : Naming::hosts;
-  if (login.initiator == plain.initiator) return std::make_unique<IscsiPath>(loop, plain);
+  if (login.initiator == plain.initiator) return Names{plain};
   IscsiLogin observer = login;
   observer.initiator = options.initiator_name + ":observer";
   observer.session_id = loop.random();
-  return std::make_unique<IscsiPath>(loop, login, IscsiPath::Fallback{plain, observer});
+  return Names{login, IscsiPath::Fallback{plain, observer}};
+}
+
+// A default name belongs to the group at which it was first used. A link is made whole or not at
+// all, and only once. If none can be made, the answer is the safe one.
+bool is_first_group(const std::string& run_directory, const IscsiLogin& login,
+                    const std::string& group) {
+  const std::string link = fmt::format("{}/portal-{:016x}", run_directory, portal_id(login));
+  const std::string target = "group-" + group;
+  std::error_code error;
+  std::filesystem::create_symlink(target, link, error);
+  return std::filesystem::read_symlink(link, error) == target;
+}
+
+// An address that has passed to another portal group is another portal.
+Result<std::optional<Names>> rename_for_group(EventLoop* loop, const OpenOptions& options,
+                                              const Identity& identity, IscsiLogin login,
+                                              size_t seat, const std::string& group) {
+  login.portal_group = group;
+  if (identity.lock) {
+    if (!identity.lock->is_bound_to_another_group(seat, group)) return std::nullopt;
+    if (options.role == KeyKind::observer && !identity.has_observers_name) {
+      return fail(Code::invalid,
+                  "{} may still have writes on their way to the portal group that this address "
+                  "used to lead to; remove {} once none can arrive",
+                  options.initiator_name, identity.lock->file());
+    }
+    ASSIGN(seat, identity.lock->deal_another(login, seat));
+  } else if (!options.initiator_name.empty() || options.role != KeyKind::host ||
+             options.run_directory.empty() || is_first_group(options.run_directory, login, group)) {
+    return std::nullopt;
+  }
+  return names_for(*loop, options, identity, login, seat);
+}
+
+Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const OpenOptions& options,
+                                        const Identity& identity, const IscsiLogin& login,
+                                        size_t seat) {
+  ASSIGN(Names names, names_for(loop, options, identity, login, seat));
+  IscsiPath::Rename rename;
+  if (guard("name_stays_at_its_portal_group")) {
+    rename = std::bind_front(rename_for_group, &loop, options, identity, login, seat);
+  }
+  return std::make_unique<IscsiPath>(loop, std::move(names), std::move(rename));
 }
 
 std::vector<std::string> urls_of(const OpenOptions& options) {

@@ -23,6 +23,7 @@ struct OpenOptions {
   KeyKind role = KeyKind::observer;
   std::string host_name;
   uint64_t machine_id = 0;
+  std::string run_directory;  // a daemon's, which lasts as long as its machine_id
   // For arrays that admit only known initiators. The default is iqn.2027-01.dev.atsfs:HOST:ID.
   // Some arrays bind a registration to the name alone, so an observer adds ":observer" to it, and
   // each session after the first adds ":path2", ":path3" and so on. Where the array admits neither

@@ -15,7 +15,7 @@ from relay import Relay
 
 from known_issues import expect, known_issue
 from lab import Host
-from processes import program, wait_until
+from processes import ROOT, program, wait_until
 from san import San
 
 NAME, OTHER = "iqn.2027-01.com.example:h0", "iqn.2027-01.com.example:h1"
@@ -228,14 +228,17 @@ def test_nor_does_a_given_name_after_a_reboot(make_lab):
     assert not lets_a_late_write_in_by_another_portal(make_lab, NAMED, reboot)
 
 
-@known_issue("which portal group an address led to is forgotten between two lives")
-def test_nor_does_a_name_move_with_its_address(make_lab):
+@pytest.mark.parametrize("removed_guard", ["", "name_stays_at_its_portal_group"])
+@pytest.mark.parametrize("options", [[], NAMED], ids=["default", "given"])
+def test_nor_does_a_name_move_with_its_address(make_lab, options, removed_guard):
     lab = make_lab(hosts=0, cache="protected", grace="60s", stale_window="60s",
                    san_options={"portals": 2, "reservations": "port"})
     first, second = (urlsplit(url).port for url in lab.san.urls)
     with contextlib.closing(Relay(first)) as relay:
         url = lab.san.urls[0].replace(f":{first}/", f":{relay.port}/")
-        host = Host("h0", url, lab.directory / "h0", ["--sessions", "1", "--workers", "0", *NAMED])
+        host = Host("h0", url, lab.directory / "h0", ["--sessions", "1", "--workers", "0", *options],
+                    bin_directory=ROOT / "build-hooks/bin" if removed_guard else None)
+        host.environment = {"ATSFS_REMOVE_GUARD": removed_guard}
         lab.hosts.append(host)
         host.start()
         peer = lab.add_host()
@@ -247,7 +250,7 @@ def test_nor_does_a_name_move_with_its_address(make_lab):
             relay.array_port = second
             host.start()
             host.pause()
-            expect(not late_writes(lab), "a fenced host's write landed")
+            assert bool(late_writes(lab)) == bool(removed_guard)
 
 
 def test_after_an_unmount_the_same_names_do_for_another_portal(make_lab):

@@ -229,6 +229,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   }
   daemon.mountpoint = mount->mountpoint();
   daemon.device.mountpoint = daemon.mountpoint;
+  daemon.device.run_directory = run_directory;
   daemon.mount = options.mount;
   daemon.mount.last_outline = mount->volume_outline();
   daemon.mount.save_outline = [&](VolumeOutline outline) { mount->volume_outline() = outline; };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -15,6 +16,8 @@ struct IscsiLogin {
   std::string portal;  // numeric, so that a login needs no name server
   std::string target;
   int lun = 0;
+  // The only one at which this name may be used, if that is known. It is as the target gives it.
+  std::optional<std::string> portal_group;
   std::string initiator;
   Naming naming = Naming::own;
   uint64_t session_id = 0;  // the ISID is made of its low 40 bits

@@ -11,19 +11,33 @@ std::string IscsiPath::name() const {
   return fmt::format("iscsi://{}/{}/{}", login_->portal, login_->target, login_->lun);
 }
 
+void IscsiPath::adopt(Names names) {
+  login_ = &names_.emplace_back(std::move(names)).preferred;
+  has_chosen_name_ = !names_.back().fallback;
+}
+
 Task<Status> IscsiPath::connect_within(Duration limit) {
-  Status status;
-  if (has_chosen_name_) {
-    status = co_await log_in(limit);
-  } else {
-    status = co_await choose_name();
-    has_chosen_name_ = status.has_value();
-  }
+  Status status = co_await log_in_at_its_group(limit);
   if (status && login_->lock && login_->may_write) {
-    status = co_await login_->lock->bind(loop_, login_->seat, *login_);
+    status = co_await login_->lock->bind(loop_, *login_, *portal_group_);
   }
   if (!status) disconnect();
   co_return status;
+}
+
+Task<Status> IscsiPath::log_in_at_its_group(Duration limit) {
+  if (has_chosen_name_) {
+    CO_TRY(co_await log_in(limit));
+  } else {
+    CO_TRY(co_await choose_name());
+    has_chosen_name_ = true;
+  }
+  if (!rename_) co_return ok();
+  CO_ASSIGN(std::optional<Names> others, rename_(*portal_group_));
+  rename_ = nullptr;
+  if (!others) co_return ok();
+  adopt(std::move(*others));
+  co_return co_await log_in_at_its_group(limit);
 }
 
 void IscsiPath::note_nothing_is_left() {
@@ -35,13 +49,15 @@ Task<Status> IscsiPath::choose_name() {
   constexpr Duration silence = 2s;
   const uint64_t disconnections = disconnections_;
   const Instant start = loop_.now();
-  const Status preferred = co_await try_name(preferred_, disconnections);
+  const Names& names = names_.back();
+  const Status preferred = co_await try_name(names.preferred, disconnections);
   if (preferred || failed_with(preferred, Code::busy)) co_return preferred;
   if (failed_with(preferred, Code::not_ready) && loop_.now() - start > silence) co_return preferred;
-  CO_TRY(co_await try_name(fallback_->plain, disconnections));
-  const Status observer = co_await try_name(fallback_->observer, disconnections);
+  CO_TRY(co_await try_name(names.fallback->plain, disconnections));
+  const Status observer = co_await try_name(names.fallback->observer, disconnections);
   const bool admits_more_names = observer || failed_with(observer, Code::busy);
-  co_return co_await try_name(admits_more_names ? preferred_ : fallback_->plain, disconnections);
+  co_return co_await try_name(admits_more_names ? names.preferred : names.fallback->plain,
+                              disconnections);
 }
 
 Task<Status> IscsiPath::try_name(const IscsiLogin& login, uint64_t disconnections) {
@@ -77,7 +93,7 @@ Task<Status> IscsiPath::log_in(Duration limit) {
 
 // Another group is another port of the array. A login there has ended no session, and has no key.
 Status IscsiPath::check_portal_group(const std::string& group) {
-  if (!portal_group_) portal_group_ = group;
+  if (!portal_group_) portal_group_ = login_->portal_group.value_or(group);
   const bool has_strayed = group != *portal_group_ && guard("login_stays_in_its_portal_group");
   if (!has_strayed) return ok();
   return fail(Code::not_ready,

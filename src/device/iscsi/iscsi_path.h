@@ -3,8 +3,13 @@
 //
 // A name of its own is safe on every array, so it is tried first. The first login settles on the
 // host's name instead only where the array admits that, and not even the name of its commands.
+//
+// An address may lead to another portal group than in the host's last life, and only a login shows
+// that. So the first is made anew if its name belongs to another group, before it carries a key.
 #pragma once
 
+#include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,8 +29,17 @@ class IscsiPath final : public Path {
     IscsiLogin plain, observer;
   };
 
-  IscsiPath(EventLoop& loop, IscsiLogin login, std::optional<Fallback> fallback = {})
-      : loop_(loop), preferred_(std::move(login)), fallback_(std::move(fallback)) {}
+  struct Names {
+    IscsiLogin preferred;
+    std::optional<Fallback> fallback;
+  };
+  // Those to use at that portal group, unless the first will do.
+  using Rename = std::function<Result<std::optional<Names>>(const std::string& group)>;
+
+  IscsiPath(EventLoop& loop, IscsiLogin login) : IscsiPath(loop, {std::move(login)}, {}) {}
+  IscsiPath(EventLoop& loop, Names names, Rename rename) : loop_(loop), rename_(std::move(rename)) {
+    adopt(std::move(names));
+  }
   ~IscsiPath() override { disconnect(); }
 
   const IscsiLogin& login() const { return *login_; }
@@ -44,6 +58,8 @@ class IscsiPath final : public Path {
   std::shared_ptr<SharedSession> share_with(Runtime& worker) override;  // an EventLoop
 
  private:
+  void adopt(Names names);
+  Task<Status> log_in_at_its_group(Duration limit);
   Task<Status> log_in(Duration limit);
   Task<Status> choose_name();
   Task<Status> try_name(const IscsiLogin& login, uint64_t disconnections);
@@ -51,10 +67,10 @@ class IscsiPath final : public Path {
   Status check_portal_group(const std::string& group);
 
   EventLoop& loop_;
-  const IscsiLogin preferred_;
-  const std::optional<Fallback> fallback_;
-  const IscsiLogin* login_ = &preferred_;
-  bool has_chosen_name_ = !fallback_;
+  std::list<Names> names_;  // the last are in use, but a connection may still refer to others
+  Rename rename_;           // until it has answered
+  const IscsiLogin* login_ = nullptr;
+  bool has_chosen_name_ = false;
   uint64_t disconnections_ = 0;
   std::shared_ptr<iscsi::Connection> connection_;
   std::optional<std::string> portal_group_;  // of the first login

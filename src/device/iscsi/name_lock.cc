@@ -28,6 +28,10 @@ FileDescriptor open_under(const std::string& top, const std::string& path) {
   return FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
 }
 
+uint32_t number_of(const std::string& group) {
+  return group.empty() ? 0 : uint32_t(std::strtoul(group.c_str(), nullptr, 10)) + 1;
+}
+
 // With the names that lead to it.
 int sync_bindings(const std::string& path) {
   for (const char* each : {path.c_str(), "/var/lib/atsfs/names", "/var/lib/atsfs", "/var/lib"}) {
@@ -106,6 +110,7 @@ Result<size_t> NameLock::deal_another(const IscsiLogin& session, size_t place) {
     for (size_t step = 0; step < max_seats; ++step) {
       const size_t seat = portal != 0 ? step : (place + step) % max_seats;
       if (dealt_[seat] || bindings_[seat].portal != portal) continue;
+      if (session.portal_group && is_bound_to_another_group(seat, *session.portal_group)) continue;
       dealt_[seat] = true;
       return seat;
     }
@@ -114,6 +119,11 @@ Result<size_t> NameLock::deal_another(const IscsiLogin& session, size_t place) {
               "every name of this initiator is bound to another portal; give the URLs that it had, "
               "or remove {} once no write can be on its way to those",
               path_);
+}
+
+bool NameLock::is_bound_to_another_group(size_t seat, const std::string& group) const {
+  const uint32_t bound = bindings_.at(seat).group;
+  return bound != 0 && bound != number_of(group);
 }
 
 bool NameLock::has_dealt_every_bound_portal() const {
@@ -135,11 +145,12 @@ std::vector<IscsiLogin> NameLock::misplaced(const std::vector<IscsiLogin>& sessi
     if (binding.portal == 0 || binding.portal == portal_id(sessions[seat])) continue;
     logins.push_back({.portal = text(binding.address),
                       .target = text(binding.target),
-                      .lun = int(binding.lun),
+                      .lun = binding.lun,
                       .initiator = text(binding.initiator),
                       .session_id = binding.session_id,
                       .seat = seat,
                       .chap_user = text(binding.chap_user)});
+    if (binding.group != 0) logins.back().portal_group = std::to_string(binding.group - 1);
   }
   return logins;
 }
@@ -149,8 +160,9 @@ std::optional<uint64_t> NameLock::bound_session_id(size_t seat) const {
   return bindings_[seat].session_id;
 }
 
-Task<Status> NameLock::bind(EventLoop& loop, size_t seat, const IscsiLogin& login) {
-  Binding binding{portal_id(login), login.session_id, login.lun};
+Task<Status> NameLock::bind(EventLoop& loop, const IscsiLogin& login, const std::string& group) {
+  const size_t seat = login.seat;
+  Binding binding{portal_id(login), login.session_id, login.lun, number_of(group)};
   login.portal.copy(binding.address.data(), sizeof(Text));
   login.target.copy(binding.target.data(), sizeof(Text));
   login.initiator.copy(binding.initiator.data(), sizeof(Text));

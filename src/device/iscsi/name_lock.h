@@ -6,8 +6,8 @@
 // Invariants:
 // - One process of the machine has it at a time, and only root can take it.
 // - A *seat* is the number in a session's name. From a writer's login until somebody has shown that
-//   nothing of that session is left, a file that outlasts a reboot binds the seat to that portal
-//   and ISID.
+//   nothing of that session is left, a file that outlasts a reboot binds the seat to that portal,
+//   portal group and ISID.
 #pragma once
 
 #include <array>
@@ -37,6 +37,7 @@ class NameLock {
   // A seat for each of a Device's sessions: that of its place in the list, unless seats are bound.
   Result<std::vector<size_t>> deal(const std::vector<IscsiLogin>& sessions);
   Result<size_t> deal_another(const IscsiLogin& session, size_t place);
+  bool is_bound_to_another_group(size_t seat, const std::string& group) const;
   bool has_dealt_every_bound_portal() const;
 
   // The last login of each seat that is bound to another portal than that of its place in the list.
@@ -45,7 +46,7 @@ class NameLock {
   const std::string& file() const { return path_; }
 
   std::optional<uint64_t> bound_session_id(size_t seat) const;
-  Task<Status> bind(EventLoop& loop, size_t seat, const IscsiLogin& login);
+  Task<Status> bind(EventLoop& loop, const IscsiLogin& login, const std::string& group);
   void unbind(size_t seat);
 
  private:
@@ -54,7 +55,8 @@ class NameLock {
   using Text = std::array<char, 256>;
   struct Binding {
     uint64_t portal = 0, session_id = 0;
-    int64_t lun = 0;
+    int32_t lun = 0;
+    uint32_t group = 0;  // its tag plus one, or 0 if the target gave none
     Text address{}, target{}, initiator{}, chap_user{};
 
     bool operator==(const Binding&) const = default;
