@@ -12,6 +12,13 @@ path has, and refuses if that is a mounted host's of another name. To refuse aft
 next attempt. Still open: a twin with the same host name looks just like a reboot, one that comes after the original's
 takeover finds no key, and a command that writes does not know its host's name.
 
+No fix can close that. The frozen machine's kernel logs in again and sends its queue without asking any program, and the
+array admits it under whatever key the nexus has. So the second machine must not register at all. But all that it can
+see, on itself and on the LUN, is the same if the first is its own last boot, or a machine that it replaces and that is
+off for good; and there it must register, or no host would come back from a power cut. A firmware UUID in the slot would
+catch more twins, for a change of the format. It would miss a cloned VM that keeps its UUID, and any twin that comes
+after the takeover, and was not built.
+
 **Test.** `test_a_machine_that_the_array_takes_for_another_host_does_not_register` sees the keys change without the fix.
 `test_nor_does_one_that_has_that_hosts_name` shows what is open.
 
