@@ -10,6 +10,7 @@
 #include "daemon/lun_commands.h"
 #include "daemon/readings.h"
 #include "daemon/resume.h"
+#include "device/kernel/kernel_path.h"
 #include "machine/mount_table.h"
 #include "machine/process.h"
 #include "machine/stopped_guests.h"
@@ -55,6 +56,22 @@ Task<Result<Json>> check_restart(Daemon* daemon, Json) {
   co_return Json::object();
 }
 
+// A path that is merely coming up has its answer in a moment.
+Task<Result<Json>> check_paths(EventLoop* loop, Json) {
+  const Instant deadline = loop->now() + 1s;
+  while (const std::optional<std::string> address = find_silent_disk()) {
+    if (loop->now() > deadline) {
+      co_return fail(
+          Code::busy,
+          "the kernel holds a command for SCSI disk {}, which does not answer; mend that "
+          "path, or log it out",
+          *address);
+    }
+    co_await loop->sleep(20ms);
+  }
+  co_return Json::object();
+}
+
 // Never answered.
 Task<Result<Json>> restart(Json) {
   kill(getpid(), SIGUSR2);
@@ -78,6 +95,7 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
   add_lun_commands(*this);
   add_command("restart", restart);
   add_command("check-restart", std::bind_front(check_restart, this));
+  add_command("check-paths", std::bind_front(check_paths, &loop));
   add_command("resume", make_resume_command(*this, [this] { return stopped_disks(); }));
 }
 

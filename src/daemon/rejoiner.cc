@@ -155,7 +155,11 @@ Task<Status> Rejoiner::add_path(std::string url) {
       co_return fail(Code::fenced, "this host was fenced, and has not kept the path: {}",
                      last_fence_);
     }
-    if (std::ranges::any_of(life->device->paths(), is_up)) break;
+    const std::vector<PathState> paths = life->device->paths();
+    if (std::ranges::any_of(paths, is_up)) break;
+    if (std::ranges::count(paths, name, &PathState::name) == 0) {
+      co_return fail(Code::invalid, "that leads to a copy of the LUN, it seems; check the URL");
+    }
     co_await stop_requested_.wait_for(20ms);
   }
   if (!has_url(url)) device_options_.url += "," + url;

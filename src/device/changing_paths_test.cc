@@ -135,6 +135,64 @@ TEST(LatePath, FreesAWriteThatWaitsForTheOnlyOtherOne) {
   EXPECT_TRUE(*write && **write);
 }
 
+struct NarrowPath final : san::InProcessPath {
+  using InProcessPath::InProcessPath;
+  uint64_t max_transfer_bytes() const override { return 64 * KiB; }
+  Task<Reply> execute(const Command& command) override {
+    if (total_bytes(command.data_out) > max_transfer_bytes()) disconnect();
+    co_return co_await InProcessPath::execute(command);
+  }
+};
+
+TEST(LatePath, IsGivenNoWaitingWriteThatIsTooLongForIt) {
+  expect_guarded("command_fits_its_path", [] {
+    OneName rig;
+    Device& host = **rig.mount({{1}});
+    rig.pull_out(1);
+    const auto write = rig.start(rig.fill(host, {{0}, 512}, 1));
+    EXPECT_TRUE(host.add_path(std::make_unique<NarrowPath>(
+        rig.world, rig.array, san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 2})));
+    rig.world.run_for(5s);
+    return *write && **write && rig.on_medium(511) == 1;
+  });
+}
+
+bool outlasts_a_path_to_a_copy(bool has_its_key) {
+  OneName rig;
+  san::Array copy(rig.world, rig.array.options());
+  auto path_to_copy = [&](uint16_t portal) {
+    return std::make_unique<san::InProcessPath>(
+        rig.world, copy, san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, portal});
+  };
+  if (has_its_key) {
+    Sessions sessions;
+    sessions.paths.push_back(path_to_copy(1));
+    const auto earlier = rig.world.run(open_sessions(rig.world, std::move(sessions))).value();
+    EXPECT_TRUE(rig.world.run(earlier->register_key(DeviceRig::key_of(11))));
+    EXPECT_TRUE(rig.world.run(earlier->reserve()));
+    rig.world.run(earlier->close());
+  }
+  Device& host = **rig.mount({{1}});
+  EXPECT_TRUE(rig.write(host, 1, 1));
+  host.set_rollback_mark({{1}, [](const SectorBytes& bytes) { return bytes[0] != 1; }});
+  EXPECT_TRUE(host.add_path(path_to_copy(2)));
+  rig.world.run_for(5s);
+  const bool is_turned_away = host.paths().size() == 1 && rig.write(host, 5, 1);
+  (void)host.add_path(rig.make({2}));
+  rig.world.run_for(5s);
+  const bool has_taken_its_place = rig.usable_paths(host) == 2;
+  host.abandon("the copy goes first");
+  rig.world.run_for(1s);
+  return is_turned_away && has_taken_its_place;
+}
+
+TEST(LatePath, ToACopyOfTheLunIsTurnedAway) {
+  for (bool has_its_key : {false, true}) {
+    expect_guarded("copy_fails_only_its_trial",
+                   [=] { return outlasts_a_path_to_a_copy(has_its_key); });
+  }
+}
+
 TEST(LatePath, IsAvoidedIfItIsSlow) {
   OneName rig;
   Device& host = **rig.mount({{1}});
@@ -302,6 +360,58 @@ TEST(KernelPath, NoFlushCoversAChangeAcrossANoticeThatWentElsewhere) {
 
 TEST(KernelPath, CeaselessNewsHoldsUpNoChange) {
   EXPECT_TRUE(zeroes_despite_a_missed_notice(true));
+}
+
+// Paths with one `adapter` carry nothing while either carries a reset.
+struct PathOfAnAdapter final : san::InProcessPath {
+  struct Adapter {
+    Runtime& runtime;
+    Instant held_until{};
+    int resets = 0;
+  };
+
+  PathOfAnAdapter(OneName& rig, uint16_t portal, Adapter& adapter)
+      : InProcessPath(rig.world, rig.array, {"iqn.2027-01.dev.atsfs:alpha", 1, portal}),
+        adapter(adapter) {}
+  bool can_end_commands() const override { return false; }
+  Task<> wait_for_adapter() {
+    while (is_connected() && adapter.runtime.now() < adapter.held_until) {
+      co_await adapter.runtime.sleep(10ms);
+    }
+  }
+  Task<Reply> execute(const Command& command) override {
+    co_await wait_for_adapter();
+    co_return co_await InProcessPath::execute(command);
+  }
+  Task<Reply> reset_unit() override {
+    ++adapter.resets;
+    adapter.held_until = adapter.runtime.now() + 20s;
+    co_await wait_for_adapter();
+    co_return co_await InProcessPath::reset_unit();
+  }
+
+  Adapter& adapter;
+};
+
+TEST(KernelPath, ASlowResetIsSentOnceAndHoldsUpNoOtherAdapter) {
+  expect_guarded("kernels_reset_is_waited_for", [] {
+    std::deque<PathOfAnAdapter::Adapter> adapters;
+    OneName rig;
+    rig.join("beta", DeviceRig::key_of(2));
+    Sessions sessions;
+    for (uint16_t portal = 1; portal <= 4; ++portal) {
+      if (portal % 2 == 1) adapters.push_back({rig.world});
+      sessions.paths.push_back(std::make_unique<PathOfAnAdapter>(rig, portal, adapters.back()));
+    }
+    Device& host = **rig.mount(std::move(sessions));
+    host.trust_preemption_on(0);
+    const auto takeover = rig.start(host.preempt(DeviceRig::key_of(2), 1));
+    rig.world.run_for(15s);
+    const auto writes = rig.start(rig.many_writes(host));
+    const bool has_gone_on = *writes && **writes && rig.usable_paths(host) == 4;
+    rig.world.run_for(10s);
+    return has_gone_on && *takeover && **takeover && adapters[0].resets + adapters[1].resets == 1;
+  });
 }
 
 const san::Options by_port{.reservations = Reservations::by_port};

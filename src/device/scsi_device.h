@@ -24,7 +24,9 @@ class ScsiDevice final : public Device {
 
   const DeviceInfo& info() const override { return lun_.info(); }
   std::vector<PathState> paths() const override { return paths_.states(); }
-  Status add_path(std::unique_ptr<Path> path) override { return paths_.add(std::move(path)); }
+  Status add_path(std::unique_ptr<Path> path) override {
+    return paths_.add(std::move(path), Link::Trial::pending);
+  }
   Task<Status> refresh_info() override;
 
   Task<Status> read(Sector first, Buffers into, Route route) override;

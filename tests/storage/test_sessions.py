@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issues import expect, known_issue
 from lab import Host
 from processes import program, wait_until
 from san import San
@@ -153,7 +152,6 @@ def test_a_portal_is_added_while_mounted(make_lab, tmp_path):
         wait_until(lambda: host.state()["rejoins"] == 1 and sessions_of(host) == [2, 2], "a rejoin")
 
 
-@known_issue("only its use shows that a portal leads to a clone, and that fences the host")
 def test_a_portal_of_a_clone_is_not_kept(make_lab, tmp_path):
     lab = make_lab(hosts=1)
     (host,) = lab.hosts
@@ -168,7 +166,7 @@ def test_a_portal_of_a_clone_is_not_kept(make_lab, tmp_path):
         assert lab.atsfs("add-path", host.mount, clone.url, check=False).returncode == 1
         wait_until(host.is_mounted, "the host to serve")
         assert host.state()["url"] == lab.url
-    expect(host.counters()["fences"] == 1, "the host was fenced again")
+    assert host.counters()["fences"] == 1
 
 
 @pytest.mark.parametrize("reservations", ["nexus", "name"])

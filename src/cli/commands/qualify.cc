@@ -59,7 +59,7 @@ Result<qualify::PathMaker> kernel_path_maker(EventLoop& loop, const std::string&
   ASSIGN(auto disks, find_kernel_disks(device_file));
   std::vector<std::shared_ptr<PathLock>> locks;
   for (const KernelDisk& disk : disks) {
-    locks.push_back(std::make_shared<PathLock>(disk.address));
+    locks.push_back(std::make_shared<PathLock>(disk));
     ASSIGN(bool ours, locks.back()->try_to_take());
     if (!ours) return fail(Code::busy, "another atsfs on this machine is using {}", device_file);
   }

@@ -28,10 +28,12 @@ Result<int> run(const Options& options) {
   if (failed_with(looked, Code::damaged)) {
     return fail(Code::damaged, "the next daemon could not start: {}", looked.error().message);
   }
-  const Result<Json> answers =
-      call_daemon(mountpoint, {{"command", "check-answers"}}, longest_look);
-  if (failed_with(answers, Code::busy)) {
-    return fail(Code::busy, "this daemon could not end: {}", answers.error().message);
+  for (const auto& [check, patience] :
+       {std::pair("check-answers", longest_look), std::pair("check-paths", longest_answer)}) {
+    const Result<Json> checked = call_daemon(mountpoint, {{"command", check}}, patience);
+    if (failed_with(checked, Code::busy)) {
+      return fail(Code::busy, "this daemon could not end: {}", checked.error().message);
+    }
   }
   if (options.only_checks) return 0;
   if (!before.value("is_supervised", false)) {

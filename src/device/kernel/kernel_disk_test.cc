@@ -67,7 +67,7 @@ class KernelDiskTest : public testing::Test {
     return refusal(disks_behind("254:0", root_));
   }
   std::shared_ptr<PathLock> lock() {
-    auto made = std::make_shared<PathLock>("2:0:0:0", root_ / "run");
+    auto made = std::make_shared<PathLock>(KernelDisk{.address = "2:0:0:0"}, root_ / "run");
     EXPECT_EQ(made->try_to_take(), true);
     return made;
   }
@@ -128,10 +128,25 @@ TEST_F(KernelDiskTest, OnlyAKeyForThisLunIsRefused) {
 
 TEST_F(KernelDiskTest, ALockHasOneHolder) {
   auto first = lock();
-  PathLock second("2:0:0:0", root_ / "run");
+  PathLock second({.address = "2:0:0:0"}, root_ / "run");
   EXPECT_EQ(second.try_to_take(), false);
   first.reset();
   EXPECT_EQ(second.try_to_take(), true);
+}
+
+TEST_F(KernelDiskTest, AnAddressThatPassesToAnotherLunHasAnotherLock) {
+  auto lock_of = [&](std::string wwid) {
+    return PathLock({.address = "2:0:0:0", .wwid = std::move(wwid)}, root_ / "run");
+  };
+  {
+    PathLock first = lock_of("naa.1");
+    EXPECT_EQ(first.try_to_take(), true);
+    EXPECT_EQ(lock_of("naa.1").try_to_take(), false);
+    EXPECT_EQ(lock_of("naa.2").try_to_take(), true);
+    EXPECT_EQ(lock_of("").try_to_take(), false);
+  }
+  const auto as_an_older_program = lock();
+  EXPECT_EQ(lock_of("naa.1").try_to_take(), false);
 }
 
 TEST_F(KernelDiskTest, AFailureIsNewsOnce) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -18,12 +19,31 @@ constexpr uint32_t max_failed_resets = 8;
 constexpr Reply write_protected{Outcome::check_condition, {0x7, 0x2700}};
 constexpr Reply rejected{Outcome::check_condition, {0x5, 0x2000}};
 
+// Of every Device that this process has had. Only the core opens disks.
+struct Opening {
+  std::string address;
+  std::weak_ptr<OpenDisk> disk;
+};
+std::vector<Opening> openings;
+
 std::unexpected<Error> no_answer() { return fail(Code::not_ready, "the array does not answer"); }
 
 // On another nexus, an answer would not prove that the old one's commands are dead.
 Status check_is_same(const KernelDisk& found, const KernelDisk& wanted) {
   if (found.is_same_path(wanted)) return ok();
   return fail(Code::not_found, "the kernel has given its address to another session or LUN");
+}
+
+// The kernel's error handling can leave a disk offline after a stall, and nobody else undoes that.
+// iSCSI has then ended its commands, or its session. Another transport may just have given them up.
+Status set_running(const KernelDisk& disk, PathLock& lock) {
+  constexpr std::string_view running = "running\n";
+  if (disk.local_port_file.empty()) lock.note_reset_owed();
+  const std::filesystem::path file = disk.directory / "state";
+  const FileDescriptor state(open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  if (state && write(state.number(), running.data(), running.size()) > 0) return ok();
+  return fail_with_errno(Code::not_ready, "the kernel has it offline; write 'running' to {}",
+                         file.native());
 }
 
 // A disk has no such node only if the kernel has no such driver. If it has one, a killed daemon's
@@ -46,6 +66,13 @@ Status open_bsg(const KernelDisk& disk, FileDescriptor& bsg) {
 }
 
 }  // namespace
+
+std::optional<std::string> find_silent_disk() {
+  for (const Opening& opening : openings) {
+    if (const auto disk = opening.disk.lock(); disk && !disk->is_in_use) return opening.address;
+  }
+  return std::nullopt;
+}
 
 KernelPath::KernelPath(EventLoop& loop, KernelDisk disk, std::shared_ptr<PathLock> lock,
                        Duration patience)
@@ -80,6 +107,7 @@ Task<Status> KernelPath::connect() {
   loop_.cancel(timer);
   if (attempt != attempt_) co_return no_answer();
   connected_ = status.has_value();
+  opening_.lock()->is_in_use = connected_;
   co_return status;
 }
 
@@ -104,6 +132,8 @@ Task<Status> KernelPath::wait_until_drained(uint64_t attempt,
 
 Task<Result<std::shared_ptr<OpenDisk>>> KernelPath::open(uint64_t attempt) {
   auto opening = std::make_shared<OpenDisk>(lock_);
+  std::erase_if(openings, [](const Opening& each) { return each.disk.expired(); });
+  openings.push_back({disk_.address, opening});
   auto status = std::make_shared<Status>();
   TimerId timer = loop_.schedule(patience_, [this] { disconnect(); });
   bool opened = co_await calls_.run(
@@ -155,13 +185,17 @@ Task<Status> KernelPath::probe() {
 // A lender that is still there will register again. One that has gone leaves us the conflict.
 bool KernelPath::waits_for_lender(const Reply& reply) const {
   return !lock_ && reply.outcome == Outcome::reservation_conflict &&
-         PathLock(disk_.address).try_to_take() == false;
+         PathLock(disk_).try_to_take() == false;
 }
 
 // Read-only, since udev reads a disk that a writer closes. SG_IO needs only CAP_SYS_RAWIO.
 Status KernelPath::open_disk(const KernelDisk& wanted, OpenDisk& opening) {
   ASSIGN(KernelDisk named, disk_at(wanted.address));
   TRY(check_is_same(named, wanted));
+  if (named.state == "offline" && opening.lock) {
+    TRY(set_running(named, *opening.lock));
+    ASSIGN(named, disk_at(wanted.address));
+  }
   // A command would wait in the kernel, and this process could not end until it came back.
   if (named.state != "running") return fail(Code::not_ready, "the kernel has it {}", named.state);
   std::string file = "/dev/" + named.name;
@@ -184,6 +218,7 @@ Status KernelPath::open_disk(const KernelDisk& wanted, OpenDisk& opening) {
 void KernelPath::disconnect() {
   connected_ = false;
   ++attempt_;
+  if (const auto opening = opening_.lock()) opening->is_in_use = false;
   if (const auto session = std::exchange(session_, nullptr)) session->end();
   calls_.abandon();
   changed_.notify_all();

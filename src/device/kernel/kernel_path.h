@@ -61,4 +61,8 @@ class KernelPath final : public Path {
   Signal changed_;
 };
 
+// The address of a disk whose path is down, and for which the kernel still has a call of this
+// process. That cannot end until the call is back.
+std::optional<std::string> find_silent_disk();
+
 }  // namespace atsfs

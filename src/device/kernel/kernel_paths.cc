@@ -16,9 +16,10 @@ std::vector<std::shared_ptr<KernelPaths::Member>> KernelPaths::members() {
 }
 
 Result<std::unique_ptr<Path>> KernelPaths::make_path(const KernelDisk& disk) {
-  auto member = std::make_shared<Member>(disk, std::make_shared<PathLock>(disk.address));
+  auto member = std::make_shared<Member>(disk, std::make_shared<PathLock>(disk));
   for (const auto& other : members()) {
-    if (other->disk.address == disk.address) member->lock = other->lock;
+    if (other->disk.address == disk.address && other->disk.wwid == disk.wwid)
+      member->lock = other->lock;
     if (!disk.lio_access.empty() && other->disk.lio_access == disk.lio_access) {
       return fail(Code::not_ready,
                   "Linux LIO cannot tell {} from its last session, whose key only another path or "
@@ -68,7 +69,7 @@ Result<Sessions> kernel_sessions(EventLoop& loop, const std::string& device_file
   ASSIGN(const auto disks, find_kernel_disks(device_file));
   Sessions sessions;
   for (const KernelDisk& disk : disks) {
-    if (may_borrow && (options.borrows_key || PathLock(disk.address).try_to_take() == false)) {
+    if (may_borrow && (options.borrows_key || PathLock(disk).try_to_take() == false)) {
       sessions.paths.push_back(std::make_unique<KernelPath>(loop, disk, nullptr));
     }
   }

@@ -31,6 +31,7 @@ struct OpenDisk {
   Crew urgent, ordinary;
   std::atomic<uint32_t> commands_in_rings = 0;
   std::atomic<bool> refuses_rings = false;
+  std::atomic<bool> is_in_use = false;  // its path is connected
 };
 
 class KernelSession final : public SharedSession,

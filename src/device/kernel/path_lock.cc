@@ -4,17 +4,26 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <cstring>
 
 namespace atsfs {
 namespace {
 
-Result<bool> try_to_lock(const FileDescriptor& file, std::string_view name) {
-  if (file && flock(file.number(), LOCK_EX | LOCK_NB) == 0) return true;
+Result<bool> try_to_lock(const FileDescriptor& file, std::string_view name, int kind = LOCK_EX) {
+  if (file && flock(file.number(), kind | LOCK_NB) == 0) return true;
   if (errno == EWOULDBLOCK) return false;
   return fail(Code::denied, "cannot lock {}: {}; a kernel device needs root", name,
               std::strerror(errno));
+}
+
+void open_once(FileDescriptor& descriptor, const std::filesystem::path& file) {
+  if (descriptor) return;
+  // If either fails, opening the file tells.
+  mkdir(file.parent_path().parent_path().c_str(), 0711);
+  mkdir(file.parent_path().c_str(), 0700);
+  descriptor = FileDescriptor(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
 }
 
 bool is_same_file(const FileDescriptor& one, const FileDescriptor& other) {
@@ -25,17 +34,19 @@ bool is_same_file(const FileDescriptor& one, const FileDescriptor& other) {
 
 }  // namespace
 
-PathLock::PathLock(const std::string& address, const std::filesystem::path& directory)
-    : file_(directory / address) {}
+PathLock::PathLock(const KernelDisk& disk, const std::filesystem::path& directory)
+    : address_file_(directory / disk.address), file_(address_file_) {
+  if (disk.wwid.empty()) return;
+  file_ += fmt::format("-{:016x}", XXH3_64bits(disk.wwid.data(), disk.wwid.size()));
+}
 
 Result<bool> PathLock::try_to_take() {
-  if (!descriptor_) {
-    // If either fails, opening the file tells.
-    mkdir(file_.parent_path().parent_path().c_str(), 0711);
-    mkdir(file_.parent_path().c_str(), 0700);
-    descriptor_ =
-        FileDescriptor(open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (file_ != address_file_) {
+    open_once(address_, address_file_);
+    ASSIGN(const bool is_shared, try_to_lock(address_, address_file_.native(), LOCK_SH));
+    if (!is_shared) return false;
   }
+  open_once(descriptor_, file_);
   ASSIGN(const bool is_ours, try_to_lock(descriptor_, file_.native()));
   if (is_ours && !mapping_) TRY(map_marks());
   return is_ours;

@@ -7,6 +7,10 @@
 //
 // A ring's command outlives its process, and keeps only one file open: the disk's bsg node. So that
 // is locked too, and every Path under one PathLock sends through the same opening of it.
+//
+// The lock is that of an address and a LUN, since the kernel may give the address to another LUN
+// while its last user still waits for a path. Older programs lock the address alone, so we share
+// that lock.
 #pragma once
 
 #include <atomic>
@@ -16,12 +20,13 @@
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "device/kernel/kernel_disk.h"
 
 namespace atsfs {
 
 class PathLock {
  public:
-  explicit PathLock(const std::string& address,
+  explicit PathLock(const KernelDisk& disk,
                     const std::filesystem::path& directory = "/run/atsfs/paths");
 
   Result<bool> try_to_take();  // true if it is ours, now or already
@@ -44,8 +49,8 @@ class PathLock {
 
   Status map_marks();
 
-  std::filesystem::path file_;
-  FileDescriptor descriptor_, node_;
+  std::filesystem::path address_file_, file_;  // the same, if the LUN has no name
+  FileDescriptor address_, descriptor_, node_;
   Marks unshared_{};
   std::shared_ptr<void> mapping_;
   std::atomic<Marks*> marks_ = &unshared_;  // in the file, once the lock is ours

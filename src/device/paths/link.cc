@@ -36,7 +36,12 @@ bool Link::is_parked() const {
   return state_ == State::down && !is_active(port.state) && path_->is_connected() && !last_attempt_;
 }
 
+bool Link::is_reset_in_kernel() const {
+  return own_reset.is_under_way() && !path_->can_end_commands();
+}
+
 bool Link::is_fit_for(Standing needed) const {
+  if (is_reset_in_kernel()) return false;
   return rank() != Rank::closed && own_reset.stage != OwnReset::Stage::awaiting_quiet &&
          traffic.waiting_for_quiet == 0 && key.suffices_for(needed);
 }
@@ -59,6 +64,7 @@ void Link::put_to_use() {
   last_attempt_ = ok();
   has_failed_ = false;
   traffic.silent_ticks = 0;
+  trial = Trial::none;
 }
 
 void Link::fail_attempt(Error error) {
@@ -87,6 +93,14 @@ bool Link::can_be_vacated() const {
 void Link::vacate() {
   ATSFS_ASSERT(can_be_vacated());
   state_ = State::vacant;
+  path_->retire();
+}
+
+void Link::turn_away() {
+  ATSFS_ASSERT(state_ == State::down && trial == Trial::failed);
+  state_ = State::vacant;
+  trial = Trial::none;
+  key.lose();
   path_->retire();
 }
 

@@ -11,6 +11,7 @@
 //   leaving     take_out_of_use()  unwanted
 //   down, coming_up: give_up()     unwanted    the array refuses it, or the host is leaving
 //   down        vacate()           vacant      its path is gone, with its key and its commands
+//   down        turn_away()        vacant      its path is new, and seems to lead to a copy
 //   vacant      take_in()          down        a new path has turned up
 //
 // Invariants:
@@ -128,6 +129,8 @@ class Link {
   Rank rank() const { return is_usable() ? rank_of(port.state, conduct.trouble()) : Rank::closed; }
   bool is_answering() const { return rank() != Rank::closed && traffic.silent_ticks == 0; }
   bool is_gone() const { return state_ == State::vacant || path_->is_gone(); }
+  // The kernel sends nothing else through that adapter meanwhile, and gives the reset up by itself.
+  bool is_reset_in_kernel() const;
   bool is_fit_for(Standing needed) const;  // to take a new command
 
   void want();
@@ -140,6 +143,7 @@ class Link {
   void give_up();
   bool can_be_vacated() const;
   void vacate();
+  void turn_away();
   void take_in(std::unique_ptr<Path> path);
 
   uint64_t attempts() const { return attempts_; }  // that have succeeded or failed
@@ -172,6 +176,8 @@ class Link {
   OwnReset own_reset;
   WorkersUse sharing;
   Duration login_patience = login_limit;
+  // A path that the operator has added, until its first use. It has carried nothing of the host's.
+  enum class Trial : uint8_t { none, pending, failed } trial = Trial::none;
 
  private:
   std::unique_ptr<Path> path_;

@@ -109,6 +109,12 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     const Duration took = runtime_.now() - began;
     const bool could_not_log_in = !was_connected && link.session() == before;
     link.fail_attempt(status.error());
+    if (link.trial == Link::Trial::failed) {
+      spdlog::warn("path {} is turned away. By what it shows, {}", link.path().name(),
+                   status.error().message);
+      link.turn_away();
+      continue;
+    }
     if (is_to_blame(outset)) link.blame();
     links_.changed().notify_all();
     const bool was_parked = link.is_parked();
@@ -165,6 +171,8 @@ void LinkKeeper::do_without(Link& link) {
 Task<Status> LinkKeeper::bring_up(Link& link) {
   if (!link.path().is_connected()) CO_TRY(co_await log_in(link));
   if (registration_.key()) CO_TRY(co_await registration_.establish(link));
+  // Nothing is to be learnt from a copy.
+  if (link.trial == Link::Trial::pending) CO_TRY(co_await check_rollback_mark(link));
   // After the registration, since a reservation hides the cache mode from strangers.
   CO_ASSIGN(LunTraits traits, co_await read_traits(runtime_, link.path()));
   for (const Link& other : links_.all()) {
@@ -237,7 +245,7 @@ Task<Status> LinkKeeper::check_rollback_mark(Link& link) {
     co_return scsi::to_status(reply, "use the LUN");
   // One bad sector must not keep every path down.
   if (reply.outcome == Outcome::good && rollback_mark->has_gone_back(bytes)) {
-    links_.end(std::string(lun_has_gone_back));
+    co_return links_.end_or_fail_trial(link, lun_has_gone_back);
   }
   co_return links_.check_not_ended();
 }

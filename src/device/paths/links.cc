@@ -332,6 +332,15 @@ void Links::drop(Link& link, LoginNumber session, std::string_view why) {
   changed_.notify_all();
 }
 
+Status Links::end_or_fail_trial(Link& link, std::string_view reason) {
+  if (link.trial == Link::Trial::pending && is_any_usable() && guard("copy_fails_only_its_trial")) {
+    link.trial = Link::Trial::failed;
+    return fail(Code::invalid, "{}", reason);
+  }
+  end(std::string(reason));
+  return check_not_ended();
+}
+
 void Links::end(std::string reason) {
   if (ended_) return;
   ended_ = Error{Code::fenced, std::move(reason)};

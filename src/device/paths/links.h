@@ -78,6 +78,9 @@ class Links {
   void drop(Link& link, LoginNumber session, std::string_view why);
 
   void end(std::string reason);  // for good: every call then fails with Code::fenced
+  // As end(), for what `link` has shown. But one on trial may lead to a copy of the LUN, and then
+  // only its trial fails: if it was right, the paths in use will show the same. Always an error.
+  Status end_or_fail_trial(Link& link, std::string_view reason);
   bool have_ended() const { return ended_.has_value(); }
   Status check_not_ended() const { return ended_ ? fail(*ended_) : ok(); }
 

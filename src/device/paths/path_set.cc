@@ -18,6 +18,7 @@ constexpr Duration login_head_start = 500ms;
 // Many times what 48 hosts need to log in again.
 constexpr Duration login_head_start_after_a_reset = 30s;
 constexpr Duration pause_between_preemptions = 500ms;
+constexpr Reply invalid_field{Outcome::check_condition, {0x5, 0x2400}};
 
 // A heartbeat asks a full array more often than others do, and so gets the next free place.
 Duration backoff(uint32_t attempt, Lane lane, const Reply& reply) {
@@ -99,7 +100,7 @@ Task<> PathSet::join() {
   (void)co_await tasks_.join();
 }
 
-Status PathSet::add(std::unique_ptr<Path> path) {
+Status PathSet::add(std::unique_ptr<Path> path, Link::Trial trial) {
   TRY(links_.check_not_ended());
   if (is_leaving_) return fail(Code::not_ready, "this host is leaving the volume");
   if (!links_.has_room()) {
@@ -108,6 +109,7 @@ Status PathSet::add(std::unique_ptr<Path> path) {
   spdlog::info("path {} is new", path->name());
   const size_t count = links_.count();
   Link& link = links_.add(std::move(path));
+  link.trial = trial;
   watch_.forget(link);
   if (link.index() < count) return ok();
   offer_to_workers(link);
@@ -252,6 +254,12 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
       Link& workers_link = is_for(route.via, *link) ? *link : links_.of(route.via);
       if (may_carry_changes(workers_link))
         link = &workers_link, worker = workers_[route.via.value - 1];
+    }
+    // It was made before this path turned up. Its caller splits what is rejected.
+    if (total_bytes(command.data_in) + total_bytes(command.data_out) >
+            link->path().max_transfer_bytes() &&
+        guard("command_fits_its_path")) {
+      co_return invalid_field;
     }
     Window::Turn turn(links_.window_of(*link), runtime_, command);
     if (lane != Lane::control && !turn.try_take()) {

@@ -28,7 +28,7 @@ class PathSet {
   Status check_not_ended() const { return links_.check_not_ended(); }
   Task<> join();
 
-  Status add(std::unique_ptr<Path> path);
+  Status add(std::unique_ptr<Path> path, Link::Trial trial = Link::Trial::none);
   void take_no_more_paths() { is_leaving_ = true; }
   Task<Status> check_commands() { return shared_keys_.check_commands(commands_paths_); }
 

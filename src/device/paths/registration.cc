@@ -219,6 +219,9 @@ Task<Result<std::vector<uint64_t>>> Registration::read_keys_with_witness(Link& l
   if (needs_witness && std::ranges::none_of(links_.all(), witnesses)) {
     const bool is_list_stale = registrations() != before && guard("stale_list_lacks_no_witness");
     if (is_list_stale) co_return fail(Code::not_ready, "the list of keys came too late");
+    // A REGISTER after a takeover may have let the other paths in again, so they must stop now.
+    const bool may_have_registered = std::ranges::count(present, key_of(link)) > 0;
+    if (!may_have_registered) CO_TRY(links_.end_or_fail_trial(link, preempted));
     links_.end(std::string(preempted));
   }
   CO_TRY(links_.check_not_ended());

@@ -58,6 +58,7 @@ Task<Status> Resetter::send_reset() {
     if (std::exchange(link->own_reset, {}).is_notice_deferred) {
       links_.drop(*link, session, "this host has reset the LUN");
     }
+    if (!link->path().can_end_commands()) links_.changed().notify_all();
     if (reply.outcome != Outcome::lost) co_return scsi::to_status(reply, "reset the LUN");
     links_.drop(*link, session, "the connection was lost");
   }
