@@ -16,9 +16,9 @@ Task<Result<Reply>> ScsiDevice::run_durably(Command change, Route route, Extent 
     if (scsi::has_fua_bit(change)) scsi::set_fua(change, forced && guard("changes_carry_fua"));
     const Disturbances before = forced ? Disturbances{} : paths_.links().disturbances();
     CO_ASSIGN(const Reply reply, co_await run(change, route));
-    const bool fits =
-        total_bytes(change.data_out) <= lun_.traits().max_transfer_sectors * sector_bytes;
-    if (scsi::is_unsupported(reply) && !fits) co_return reply;
+    const bool is_beyond_a_path =
+        total_bytes(change.data_out) > paths_.links().max_transfer_bytes();
+    if (scsi::is_unsupported(reply) && is_beyond_a_path) co_return reply;
     // Linux LIO takes the bit only while its cache is on.
     if (forced && scsi::is_unsupported(reply) && guard("rejected_fua_is_done_without")) {
       is_fua_rejected = true;

@@ -175,10 +175,8 @@ Task<Status> LinkKeeper::bring_up(Link& link) {
   if (link.trial == Link::Trial::pending) CO_TRY(co_await check_rollback_mark(link));
   // After the registration, since a reservation hides the cache mode from strangers.
   CO_ASSIGN(LunTraits traits, co_await read_traits(runtime_, link.path()));
-  for (const Link& other : links_.all()) {
-    traits.max_transfer_sectors =
-        std::min(traits.max_transfer_sectors, other.path().max_transfer_bytes() / sector_bytes);
-  }
+  traits.max_transfer_sectors =
+      std::min(traits.max_transfer_sectors, links_.max_transfer_bytes() / sector_bytes);
   lun_.adopt(traits);
   co_return co_await end_old_sessions(link);
 }

@@ -65,6 +65,12 @@ size_t Links::present_paths() const {
   return std::ranges::count_if(links_, [](const Link& link) { return !link.is_gone(); }) - extras_;
 }
 
+uint64_t Links::max_transfer_bytes() const {
+  uint64_t most = UINT64_MAX;
+  for (const Link& link : links_) most = std::min(most, link.path().max_transfer_bytes());
+  return most;
+}
+
 void Links::set_grace(Duration grace) {
   for (Window& window : windows_) window.set_grace(grace);
 }

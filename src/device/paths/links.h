@@ -40,6 +40,7 @@ class Links {
   size_t path_of(const Link& link) const {
     return is_extra(link) ? link.index() % paths_ : link.index();
   }
+  uint64_t max_transfer_bytes() const;  // that every path takes
   void set_grace(Duration grace);
   Window& window_of(const Link& link) { return windows_[path_of(link)]; }
   // Workers take the extra sessions first, so that the core has the others to itself for longest.
