@@ -138,6 +138,27 @@ TEST(Ports, OneThatBeginsOnStandbyIsLoggedInOnceAndTakesOver) {
   }
 }
 
+TEST(Ports, AFailbackDoesNotWaitForAMendedPathsNextAttempt) {
+  expect_guarded("failback_ends_a_rest", [] {
+    DeviceRig rig({.alua = Alua::announced});
+    auto paths = san::in_process_paths(rig.world, rig.array, "alpha", 2);
+    auto& first = static_cast<san::InProcessPath&>(*paths[0]);
+    const auto host = *rig.world.run(open_paths(rig.world, std::move(paths)));
+    first.hang_logins_at(1, true);
+    first.disconnect();
+    rig.world.run_for(7s);
+    first.hang_logins_at(1, false);
+    rig.world.run_for(2s);
+    rig.array.inject(on(2, standby));
+    const auto write = rig.start(rig.fill(*host, {{5}, 1}, 1));
+    rig.world.run_for(1s);
+    const bool is_written = *write && **write;
+    rig.world.run(host->close());
+    rig.world.run_for(1s);
+    return is_written;
+  });
+}
+
 TEST(Ports, AShortTransitionCostsLittleMoreThanItsLength) {
   BusyHost host(Alua::quiet, 2);
   host.array.inject({.effect = transitioning, .duration = 100ms});

@@ -253,6 +253,12 @@ void Links::set_port_state(Link& link, PortState state) {
   if (link.is_usable()) note_news_of_ports();
   // The LUN may have gone to another controller, and left a cache behind.
   if (link.is_usable() && is_active(before) != is_active(state)) suspect_lost_cache();
+  // As in an outage, nothing works. The LUN may have gone to the port of a path that had failed.
+  auto is_closed = [](const Link& each) { return each.rank() == Rank::closed; };
+  if (link.is_usable() && state != PortState::transitioning &&
+      std::ranges::all_of(links_, is_closed) && guard("failback_ends_a_rest")) {
+    for (Link& other : links_) begin_afresh(other);
+  }
   changed_.notify_all();
 }
 
