@@ -10,7 +10,7 @@ Once the host had left, no slot spoke for it.
 
 **Fix.** Each second a daemon looks at the leases that it holds, to write or to read, and strikes off the hosts whose slots say that
 they have no such guest. The last holder is no exception any more: a host that gives up a lease under a living guest first says
-so in its slot. So a guest that has outlived `atsfs unexport --force` now counts as stopped, for that life of the daemon.
+so in its slot. So a guest that has outlived `atsfs unexport --force` now counts as stopped.
 
 What remains: an image that nobody holds while the host is back. Believing the slot that it left would mend that, but an old
 slot can outlast that of a later life which crashed, and would then let a stale guest in.

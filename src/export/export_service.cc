@@ -74,9 +74,31 @@ class ExportService final : public Service {
   }
   void list_stopped_disks(std::vector<StoppedDisk>& stopped) override {
     for (ImageDisk* disk : disks()) disk->list_if_stopped(stopped);
+    auto refuse = [](const std::shared_ptr<Volume>&) -> Result<Handle*> {
+      return fail(Code::superseded, "this guest's export was ended under it");
+    };
+    for (const auto& [guest, files] : std::map(forced_off_.of_living_guests())) {
+      for (FileId file : files) {
+        if (is_served_again(guest, file)) {
+          forced_off_.remove(guest, file);
+        } else if (guard("forced_off_guest_is_stopped")) {
+          stopped.push_back(
+              {.process = guest, .file = file, .is_suspended = false, .attach = refuse});
+        }
+      }
+    }
   }
 
  private:
+  // Only a guest that has reset the disk can be.
+  bool is_served_again(Process guest, FileId file) const {
+    return std::ranges::any_of(disks(), [&](const ImageDisk* disk) {
+      const ExportRecord& record = disk->record();
+      return record.guest == guest && record.options.file == file && record.token &&
+             !record.fails_requests() && !disk->is_leaving();
+    });
+  }
+
   std::vector<ImageDisk*> disks() const {
     std::vector<ImageDisk*> disks;
     for (const auto& [path, served] : exports_) {
@@ -104,12 +126,15 @@ class ExportService final : public Service {
     }
   }
 
-  // Its QEMU connects again by itself, and would then pass for a new guest.
+  // Its QEMU connects again by itself, and would then pass for a new guest. One that had not
+  // given its disk up could also be migrated, so its host must go on saying that it lives.
   void remember_guest(Export& ended) {
     if (!ended.disk()) return;
     const ExportRecord& record = ended.disk()->record();
-    if ((record.is_connected() || record.token) && is_alive(record.guest))
-      (void)unexported_.add(record.guest, record.options.file, 0, {});  // only root unexports
+    if (!(record.is_connected() || record.token) || !is_alive(record.guest)) return;
+    (void)unexported_.add(record.guest, record.options.file, 0, {});  // only root unexports
+    if (record.state == DiskState::serving || (record.is_connected() && record.fails_requests()))
+      (void)forced_off_.add(record.guest, record.options.file, 0, {});
   }
 
   // A failure erases its record: one that sat out an incarnation could never be trusted again.
@@ -132,8 +157,9 @@ class ExportService final : public Service {
   }
 
   Task<> erase(std::string path) {
+    remember_guest(*exports_.at(path));  // before the release, which says that it is stranded
     co_await exports_.at(path)->stop();
-    remember_guest(*exports_.at(path));
+    remember_guest(*exports_.at(path));  // a claim may have been under way
     exports_.erase(path);
     erase_record(host_.saved_state(), path);
   }
@@ -199,6 +225,7 @@ class ExportService final : public Service {
   fuse::ExportedFiles& files_;
   std::vector<ExportRecord> inherited_;  // until start()
   fuse::GuestFiles unexported_{host_.saved_state().records(RecordKind::unexported_guests)};
+  fuse::GuestFiles forced_off_{host_.saved_state().records(RecordKind::forced_off_guests)};
   Semaphore changing_{host_.loop()};
   std::map<std::string, std::unique_ptr<Export>> exports_;  // by path
   TaskGroup erasing_{host_.loop()};

@@ -16,6 +16,7 @@ constexpr const char* restart_record_file = "unflushed";
 const char* directory_of(RecordKind kind) {
   if (kind == RecordKind::lives) return "lives";
   if (kind == RecordKind::unexported_guests) return "unexported";
+  if (kind == RecordKind::forced_off_guests) return "forced-off";
   return kind == RecordKind::exports ? "exports" : "guests";
 }
 

@@ -6,6 +6,7 @@ import time
 import pytest
 from bare_qemu import blockdev, drive, vhost
 from cast import NAMED_QEMU, comes_true, create, fence, name_successor, peek
+from lab_host import RESTART
 from machines import VHOST
 from mounted import MiB, run
 from processes import wait_until
@@ -417,6 +418,56 @@ def test_a_guest_whose_file_export_was_forced_off_cannot_be_migrated_over_a_newe
     if has_arrived and comes_true(lambda: target.status() == "running", 5):
         target.writes("C", MiB)
     assert peek(third, MiB) == b"B", "the stale guest wrote over the newer disk"
+
+
+def stopped_guests(host):
+    return host.call("state")["stopped_guests"]
+
+
+@pytest.mark.parametrize("then", ["restart", "stop and start", "fence"])
+def test_a_guest_that_was_forced_off_before_a_restart_is_not_served_a_newer_disk(cast, then):
+    def exported(on):
+        lab.atsfs("export", on.mount / "disk", "--socket", on.directory / "socket")
+        return vhost(on.directory / "socket")
+
+    lab = cast.lab()
+    host, peer = lab.hosts
+    _, there = images(lab)
+    source = cast.qemu(exported(host))
+    assert verdict(lambda: host.call("exports")[0]) == "serving"
+    time.sleep(3)  # for the firmware to give up booting
+    source.qmp("stop")
+    lab.atsfs("unexport", host.mount / "disk", "--force")
+    if then == "restart":
+        host.kill_daemon(RESTART).start()
+    elif then == "fence":
+        fence(lab, host)
+    else:
+        host.stop()
+        host.start()
+    time.sleep(3)  # in which it might say that it has no such guest
+    writer = cast.holder(there)
+    wait_until(lambda: writer.ask("os.pwrite(f, b'B' * 4096, MiB)") == 4096, "the image to be free")
+    writer.do("os.fsync(f); os.close(f)")
+    target = cast.target(exported(peer))
+    if target.status() == "inmigrate" and source.migrates_to(target):
+        source.kill()
+        target.qmp("cont")
+        assert verdict(lambda: peer.call("exports")[0]) == "refused"
+
+
+def test_such_a_guest_counts_as_stopped_until_it_has_reset_its_disk(cast):
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    guest = bare_guest(cast, lab)
+    lab.atsfs("unexport", host.mount / "disk", "--force")
+    assert stopped_guests(host) == [guest.process.pid]
+    lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
+    assert guest.ask("FrontEnd('socket').writes(b'B')")
+    assert stopped_guests(host) == []
+    wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the disk to be unplugged", 120)
+    lab.atsfs("unexport", host.mount / "disk")
+    assert stopped_guests(host) == []
 
 
 def test_nor_is_it_served_another_image(cast):

@@ -6,7 +6,6 @@ from bare_qemu import blockdev, vhost
 from cast import comes_true, create, name_successor, peek
 
 from known_issues import expect, known_issue
-from lab_host import RESTART
 from mounted import MiB, run
 from processes import wait_until
 
@@ -142,32 +141,3 @@ def test_a_guest_migrates_although_an_old_one_lives_on_a_dead_mount(cast):
     lab.hosts[0].start()
     guest = writing(cast.qemu(blockdev(there)), "B")
     expect(guest.migrates_to(cast.target(blockdev(here))), "the rightful guest's target was refused")
-
-
-@known_issue("only the daemon that forced a socket's guest off remembers it")
-def test_a_guest_that_was_forced_off_before_a_restart_is_not_served_a_newer_disk(cast):
-    def exported(on):
-        lab.atsfs("export", on.mount / "disk", "--socket", on.directory / "socket")
-        return vhost(on.directory / "socket")
-
-    def state(on):
-        return on.call("exports")[0]["state"]
-
-    lab = cast.lab()
-    host, peer = lab.hosts
-    _, there = images(lab)
-    source = cast.qemu(exported(host))
-    wait_until(lambda: state(host) == "serving", "the guest to hold its disk")
-    time.sleep(3)
-    source.qmp("stop")
-    lab.atsfs("unexport", host.mount / "disk", "--force")
-    host.kill_daemon(RESTART).start()
-    time.sleep(3)
-    writer = cast.holder(there)
-    wait_until(lambda: writer.ask("os.pwrite(f, b'B' * 4096, MiB)") == 4096, "the image to be free")
-    writer.do("os.fsync(f); os.close(f)")
-    target = cast.target(exported(peer))
-    if target.status() == "inmigrate" and source.migrates_to(target):
-        source.kill()
-        target.qmp("cont")
-        expect(not comes_true(lambda: state(peer) == "serving", 15), "it is served the newer disk")
