@@ -16,4 +16,4 @@ and must be booted.
 
 **Attacks.** Rightful guests on sockets were still served after a pause and a resume during the copying, also from a host
 with the programs of 798fa8f, on an image with a low write count.
-A target that connected [before its source's first claim](target-before-the-first-claim.md) still gets in.
+A target that connected [before its source's first claim](target-before-the-first-claim.md) still got in.

@@ -19,7 +19,8 @@ Result<ExportRecord> parse_record(const std::string& text) try {
                       .guest = {json.at("guest").at(0), json.at("guest").at(1)},
                       .arrival = {json.at("ran_on_at_arrival"),
                                   {json.at("holder_at_arrival").get<uint32_t>()},
-                                  json.value("stranded_at_arrival", false)},
+                                  json.value("stranded_at_arrival", false),
+                                  {json.value("known_at_arrival", uint32_t(0))}},
                       .write_count = json.at("write_count"),
                       .refusal = json.at("refusal"),
                       .writes_through = json.at("writes_through")};
@@ -121,6 +122,7 @@ Status save_record(SavedState& saved, const ExportRecord& record) {
                {"ran_on_at_arrival", record.arrival.ran_on},
                {"holder_at_arrival", record.arrival.holder.value},
                {"stranded_at_arrival", record.arrival.has_stranded_guests},
+               {"known_at_arrival", record.arrival.last_known.value},
                {"write_count", record.write_count},
                {"refusal", record.refusal},
                {"writes_through", record.writes_through}});

@@ -144,7 +144,7 @@ Task<> ImageDisk::connect(Process guest) {
   // For the size and the notes. A failure is no matter: a claim has read them, or will.
   if (Status opened = co_await open()) (void)co_await learn_notes();
   if (is_new) {
-    record_.arrival = notes_.arrival(hold_ ? hold_->handle().token().opened_during : Tenure{});
+    record_.arrival = notes_.arrival(hold_ ? hold_->handle().token() : Token{});
     record_.arrival.has_stranded_guests = !hold_ || hold_->handle().has_stranded_guests();
   }
   save();

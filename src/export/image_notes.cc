@@ -32,6 +32,16 @@ bool may_be_a_target(RingMark rings) {
   return rings.state != RingState::unused || guard("target_without_rings_is_checked");
 }
 
+// If nobody held the image as its QEMU connected, its source may have first run since. Then its
+// rings show that it stopped after the last write. Any other must be the next to use the image.
+Tenure source_of(const Arrival& arrival, RingMark rings, WriteMark mark, Stamps stamps) {
+  const bool is_of_the_last_writer = rings.stamp == stamp_of_hand_over(mark.count, stamps) ||
+                                     rings.stamp == stamp_of_pause(mark.count, stamps);
+  const bool must_be_next = arrival.holder == Tenure{} && !is_of_the_last_writer &&
+                            guard("guest_of_a_free_image_must_be_next");
+  return must_be_next ? arrival.last_known : arrival.holder;
+}
+
 }  // namespace
 
 Task<Status> ImageNotes::read(Volume& volume) {
@@ -45,10 +55,16 @@ Task<Status> ImageNotes::read(Volume& volume) {
   co_return ok();
 }
 
+Arrival ImageNotes::arrival(const Token& just_opened) const {
+  return {.ran_on = ran_on_,
+          .holder = just_opened.opened_during,
+          .last_known = std::max(just_opened.seen, just_opened.rival.tenure)};
+}
+
 Migration ImageNotes::migration(const Arrival& arrival, RingMark rings, WriteMark mark,
                                 Stamps stamps) const {
   if (!may_be_a_target(rings)) return {};
-  return {.source = arrival.holder,
+  return {.source = source_of(arrival, rings, mark, stamps),
           .has_run_on = ran_on_ != arrival.ran_on,
           .is_handed_over = ran_on_ == handed_over_at(mark),
           .is_another_stop = rings.stamp != stamp_of_hand_over(mark.count, stamps),

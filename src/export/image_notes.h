@@ -15,6 +15,7 @@ struct Arrival {
   std::string ran_on;
   Tenure holder;  // see Token::opened_during
   bool has_stranded_guests = false;
+  Tenure last_known;  // no later one had written the image
 };
 
 class ImageNotes {
@@ -30,7 +31,7 @@ class ImageNotes {
   Task<Status> read(Volume& volume);
   // These three go by what was last read.
   bool says_write_through() const { return says_write_through_; }
-  Arrival arrival(Tenure holder) const { return {ran_on_, holder}; }
+  Arrival arrival(const Token& just_opened) const;
   Migration migration(const Arrival& arrival, RingMark rings, WriteMark mark, Stamps stamps) const;
 
   Task<Status> note_write_through(std::shared_ptr<Volume> volume, bool on);

@@ -39,6 +39,7 @@ GUEST_TESTS = {
     "stranded_guest_gets_no_target": "test_a_guest_that_cannot_be_resumed_cannot_be_migrated and blockdev and off",
     "unexported_guest_is_remembered": "test_nor_is_it_served_another_image",
     "forced_off_guest_is_stopped": "test_such_a_guest_counts_as_stopped",
+    "guest_of_a_free_image_must_be_next": "connected_before_the_first_claim and False",
     "export_checks_history": "test_an_idle_export_does_not_attach",
     "exports_are_adopted": "test_a_peer_that_keeps_asking",
     "hand_over_excuses_only_its_own_target": "has_handed_over_to_a_second and vhost",

@@ -519,6 +519,53 @@ def test_the_first_of_two_targets_is_refused_although_its_guest_had_no_driver(ca
     assert verdict(first.export) != "serving"
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_qemu_that_connected_before_the_first_claim_is_refused_after_a_write(cast, is_restarted):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    for each, image in zip(lab.hosts, images(lab)):
+        lab.atsfs("export", image, "--socket", each.directory / "socket")
+    wait_until_free(lab, peer.mount / "disk")
+    early = cast.qemu(vhost(peer.directory / "socket"), "-S")
+    assert early.status() == "prelaunch"
+    source = cast.program(host.directory, imports="front_end").do("disk = FrontEnd('socket')")
+    assert source.ask("disk.writes(b'A')")
+    source.process.kill()
+    wait_until_free(lab, peer.mount / "disk")
+    if is_restarted:
+        peer.kill_daemon(RESTART).start()
+    early.qmp("cont")
+    assert verdict(lambda: peer.call("exports")[0]) == "refused"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_of_two_targets_that_connected_before_it_only_the_last_is_served(cast, is_paused):
+    def paused_target(host):
+        return fleet.target(host, VHOST, arguments=["-S"])
+
+    fleet, booted = linux_guest(cast, hosts=3)
+    lab, (first, second, third) = fleet.lab, fleet.lab.hosts
+    source = paused_target(second)
+    booted.migrate_to(source)
+    booted.process.kill()
+    wait_until_free(lab, first.mount / "disk")
+    wait_until(lambda: booted.export()["state"] == "idle", "the first QEMU to be gone", 120)
+    left_over, rightful = paused_target(third), paused_target(first)
+    source.migrate_to(left_over)
+    wait_until(lambda: source.status() == "postmigrate", "the source to stop")
+    source.qmp("cont")
+    source.run(WRITE.format("A"))
+    if is_paused:
+        source.qmp("stop")
+    source.migrate_to(rightful)
+    source.process.kill()
+    wait_until_free(lab, first.mount / "disk")
+    left_over.qmp("cont")
+    assert verdict(left_over.export) == "refused"
+    rightful.qmp("cont")
+    assert verdict(rightful.export) == "serving"
+
+
 def test_a_guest_that_is_resumed_during_its_migration_is_served_at_the_target(cast):
     fleet, source = linux_guest(cast, export_options=["--hold"])
     lab, (host, peer) = fleet.lab, fleet.lab.hosts

@@ -2,7 +2,7 @@
 
 import time
 
-from bare_qemu import blockdev, vhost
+from bare_qemu import blockdev
 from cast import comes_true, create, name_successor, peek
 
 from known_issues import expect, known_issue
@@ -109,26 +109,6 @@ def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
     writing(guest, "B")
     time.sleep(3)
     expect(not overlay.reads("B", MiB), "its backing image has changed beneath it")
-
-
-@known_issue("an export judges a new guest by who held the image as its QEMU connected, and nobody did")
-def test_a_qemu_that_connected_before_the_first_claim_is_refused_after_a_write(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-    for each, image in zip(lab.hosts, images(lab)):
-        lab.atsfs("export", image, "--socket", each.directory / "socket")
-
-    def state():
-        return peer.call("exports")[0]["state"]
-
-    early = cast.qemu(vhost(peer.directory / "socket"), "-S")
-    wait_until(lambda: state() == "connected", "the early QEMU to connect", 120)
-    source = cast.program(host.directory, imports="front_end").do("disk = FrontEnd('socket')")
-    assert source.ask("disk.writes(b'A')")
-    source.process.kill()
-    early.qmp("cont")
-    wait_until(lambda: state() != "connected", "the export to judge its guest", 120)
-    expect(state() == "refused", "it was served, although it was not the next to use the image")
 
 
 @known_issue("nothing shows whose target a QEMU is")
