@@ -20,6 +20,7 @@ const uint64_t least_piece_bytes = max_request_bytes / getpagesize();
 // The true size is known only under the lease, which the change would take anyway.
 Task<Result<bool>> is_current(Filesystem& filesystem, Opening& opening) {
   Handle& handle = *opening.handle;
+  if (opening.is_to_look_beneath()) co_await lock_backing_files(filesystem.files, opening);
   while (!handle.can_change_at_once()) CO_TRY(co_await handle.prepare_change());
   filesystem.admitted_writes.note_size(handle.id(), handle.size());
   filesystem.nodes.check(opening.node(), {handle.size(), {}, handle.write_mark()});

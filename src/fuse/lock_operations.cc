@@ -443,24 +443,59 @@ Task<Status> set_flock(Request request, fuse_ino_t, fuse_file_info info, int ope
   co_return co_await serve_lock(request, opening, lock, !(operation & LOCK_NB));
 }
 
-}  // namespace
-
 // With the lock that QEMU would take. If a writer has just come, it goes without.
-Task<Status> lock_for_guest(Opening& opening, bool is_for_writing) {
-  if (!runs_a_guest(opening.program())) co_return ok();
-  if (is_for_writing) co_return co_await unlock_for_guest(opening);
-  if (!may_be_a_backing_file(opening) || !guard("backing_file_is_locked_for_its_guest"))
-    co_return ok();
+Task<Status> forbid_writers(Opening& opening, std::function<bool(const Opening&)> is_still_due) {
   auto permit = co_await opening.file.lock_changes.acquire();
   const ByteLock lock{.range = qemu_forbids_writers,
                       .owner = opening.stand_in(),
                       .opening = opening.id(),
                       .process = opening.handle->token().process.id,
                       .user = opening.marks.user};
-  if (opening.file.locks->conflict_with(lock)) co_return ok();
+  if (opening.closing || opening.file.locks->conflict_with(lock)) co_return ok();
   const Status leased = co_await set_access(opening, Access::shared);
   if (!leased) co_return failed_with(leased, Code::busy) ? ok() : leased;
-  co_return co_await change_table(opening, [=](ByteLocks& locks) { locks.lock(lock); });
+  const bool is_due = !opening.closing && is_still_due(opening);
+  co_return co_await change_table(opening, [=](ByteLocks& locks) {
+    if (is_due) locks.lock(lock);
+  });
+}
+
+bool is_the_only_one_of_its_process(const Opening& opening) {
+  return openings_of_its_process(opening).size() == 1;
+}
+
+// For a guest that is about to write another file. The only lease that it may meet is its own,
+// which is on its way out after a snapshot.
+bool is_an_unlocked_backing_file(const OpenFiles& files, const Opening& opening) {
+  const Handle& handle = *opening.handle;
+  const Token& token = handle.token();
+  const LocalWriters writers = files.writers_of(handle.id());
+  return !token.is_open_for_writing && !token.has_run && opening.access() == Access::none &&
+         runs_a_guest(opening.program()) && is_the_only_one_of_its_process(opening) &&
+         !handle.is_suspended() && !handle.is_being_handed_here() &&
+         (writers == LocalWriters::nobody || writers == LocalWriters::newcomers) &&
+         (token.has_written || !handle.is_held_for(Access::exclusive));
+}
+
+}  // namespace
+
+Task<Status> lock_for_guest(Opening& opening, bool is_for_writing) {
+  if (!runs_a_guest(opening.program())) co_return ok();
+  if (is_for_writing) co_return co_await unlock_for_guest(opening);
+  if (!may_be_a_backing_file(opening) || !guard("backing_file_is_locked_for_its_guest"))
+    co_return ok();
+  co_return co_await forbid_writers(opening, [](const Opening&) { return true; });
+}
+
+Task<> lock_backing_files(OpenFiles& files, Opening& changing) {
+  changing.has_looked_beneath = true;
+  if (!guard("first_change_locks_backing_files")) co_return;
+  const Process guest = changing.handle->token().process;
+  for (FileId file : files.files_of(guest)) {
+    Opening* const opening = files.find_latest(guest, file);
+    if (opening && is_an_unlocked_backing_file(files, *opening))
+      (void)co_await forbid_writers(*opening, is_the_only_one_of_its_process);
+  }
 }
 
 Task<Status> drop_locks(Opening& opening, LockOwner owner) {

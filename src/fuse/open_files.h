@@ -54,6 +54,7 @@ struct Opening {
   uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
+  bool has_looked_beneath = false;  // see lock_backing_files()
   struct {
     uint64_t sure = 0, lags_begun = 0;
   } at_open{};             // its node's, if this daemon has seen that
@@ -69,6 +70,9 @@ struct Opening {
   OpeningId id() const { return number; }
   LockOwner stand_in() const { return {number.value}; }  // see lock_for_guest()
   bool is_locked_for_its_guest() const;
+  bool is_to_look_beneath() const {
+    return !has_looked_beneath && runs_a_guest(program()) && !handle->token().needs_lease();
+  }
   uint64_t node() const { return marks.node; }
 };
 
@@ -124,6 +128,7 @@ class OpenFiles {
     return guest_files_.has(opening.handle->token().process, opening.handle->id());
   }
   bool is_known_to(Process guest, FileId file) const { return guest_files_.has(guest, file); }
+  std::set<FileId> files_of(Process guest) const { return guest_files_.files_of(guest); }
   void forget_ended_guests() { guest_files_.forget_ended_guests(); }
   // By its process, or by its lock on byte 101. Then it waits for no pages.
   bool is_qemus(const Opening& opening) const {
@@ -148,6 +153,7 @@ class OpenFiles {
   Opening* find_opening(OpeningId id);
   Opening& at(OpeningId id);
   Opening* find_unnamed(FileId id);
+  Opening* find_latest(Process process, FileId file, const Opening* except = nullptr);
   LocalWriters writers_of(FileId file) const;
   std::vector<Opening*> openings_on(uint64_t node, FileId file);  // but those that are closing
   void wake_waiters();
@@ -168,7 +174,6 @@ class OpenFiles {
   };
 
   void update_shared(Opening& opening, SharedOpening shared);
-  Opening* find_latest(Process process, FileId file, const Opening* except = nullptr);
   bool shares_a_live_opening(Process guest, FileId file);
   void keep_locks(FileId file);
   Task<> wake(Opening& opening);

@@ -330,6 +330,65 @@ def test_so_it_does_on_its_own_host_and_after_a_migration_until_it_ends(cast):
     writing(cast.qemu(drive(here, locking="off")))
 
 
+def is_kept_from_writers(cast, lab, path):
+    wait_until_free(lab, path)
+    rival = cast.qemu(drive(path, locking="off"))
+    is_kept = not rival.writes("B", 2 * MiB)
+    rival.kill()
+    return is_kept
+
+
+def test_so_does_one_that_was_restored_once_it_writes(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    disk, saved = overlay_on(here.with_name("top"), here), lab.directory / "saved"
+    guest = writing(cast.qemu(disk))
+    guest.qmp("migrate", uri=f"exec:cat >{saved}; touch {saved}.whole")
+    wait_until(saved.with_suffix(".whole").exists, "the guest to be saved", 120)
+    guest.quit()
+    restored = cast.qemu(disk, "-incoming", f"exec:cat {saved}")
+    wait_until(lambda: restored.status() == "running", "the guest to be restored", 120)
+    writing(restored, "C")
+    assert is_kept_from_writers(cast, lab, there)
+
+
+@pytest.mark.parametrize("way", [blockdev, drive])
+def test_so_does_one_that_a_snapshot_has_made_until_it_is_committed(cast, way):
+    lab = cast.lab()
+    here, there = images(lab)
+    guest = writing(cast.qemu(way(here, locking="off")))
+    file = {"driver": "file", "filename": str(create(here.with_name("top"), "qcow2")), "locking": "off"}
+    assert not guest.qmp("blockdev-add", driver="qcow2", file=file, backing=None, **{"node-name": "overlay"})
+    assert not guest.qmp("blockdev-snapshot", node="top", overlay="overlay")
+    wait_until_free(lab, there)
+    writing(guest, "C")
+    assert is_kept_from_writers(cast, lab, there)
+
+    assert not guest.qmp("block-commit", device="overlay", **{"job-id": "commit"})
+    wait_until(lambda: guest.qmp("query-block-jobs")[0]["ready"], "the commit", 120)
+    assert peek(here, MiB) == b"C"
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_second_disk_that_is_yet_to_be_written_is_not_taken_for_one(cast, is_named):
+    def disks(first):
+        second = f"if=virtio,id=second,file={first}2,format=raw,cache=none,file.locking=off"
+        return [*drive(first, "qcow2", "off"), "-drive", second]
+
+    lab = cast.lab()
+    here, there = images(lab, "qcow2")
+    create(here.with_name("disk2"))
+    source = writing(cast.qemu(disks(here)))
+    for path in (there, there.with_name("disk2"))[:1 + is_named]:
+        name_successor(lab, path)
+    target = cast.target(disks(there))
+    assert source.migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    writing(target, "B")
+    target.qmp("human-monitor-command", **{"command-line": 'qemu-io second "write -P 67 0 4k"'})
+    assert peek(there.with_name("disk2")) == b"C"
+
+
 def test_an_overlay_is_restored_on_an_image_whose_writers_host_never_came_back(cast):
     lab = cast.lab()
     here, there = images(lab)
