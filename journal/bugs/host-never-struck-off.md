@@ -1,6 +1,6 @@
 # A host that had come back from a crash failed restores at its next maintenance
 
-Broken: that a rightful guest needs no new step. Fixed for images that are held. Found by a tester.
+Broken: that a rightful guest needs no new step. Fixed. Found by a tester.
 
 **How it showed.** A host crashed, came back, and was later evacuated and shut down in order. Guests that had left it could then
 not be restored, commit a snapshot, or migrate with no locks.
@@ -12,14 +12,16 @@ Once the host had left, no slot spoke for it.
 they have no such guest. The last holder is no exception any more: a host that gives up a lease under a living guest first says
 so in its slot. So a guest that has outlived `atsfs unexport --force` now counts as stopped.
 
-What remains: an image that nobody holds while the host is back. Believing the slot that it left would mend that, but an old
-slot can outlast that of a later life which crashed, and would then let a stale guest in.
+A sweep of the file table does the same for the leases that nobody holds. The host that swept up after the takeover sweeps again when
+the lost one is back with no stopped guest. Otherwise the routine sweep finds them, every ten minutes, and a host that leaves
+sooner stays listed. Believing the slot that it left would be quicker, but an old slot can outlast that of a later life which
+crashed, and would then let a stale guest in.
 
-**Test.** `test_a_host_that_came_back_may_go_away_again`. Without the fix the host stays listed.
-`test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held` is expected to fail.
+**Test.** `test_a_host_that_came_back_may_go_away_again` and `test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held`.
+Without the fix the host stays listed.
 
-**Cost.** A read of the slots and a compare-and-write for each such lease, once. A heartbeat before a release under a living guest.
+**Cost.** A read of the slots and a compare-and-write for each such lease, once, and a second sweep. A heartbeat before a release under a living guest.
 
 **Attacks.** A host was stopped or killed under a QEMU and came back; in three such cases that QEMU could not migrate over a
 newer disk. But one whose file export was forced off can, with locks or without, as it could before this fix: only a socket's
-guest counts as stopped then.
+guest counts as stopped then. None yet on the sweep.

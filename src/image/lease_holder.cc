@@ -419,7 +419,7 @@ Task<Status> LeaseHolder::list_stranded_guest(Tenure known) {
 
 Task<Status> LeaseHolder::strike_off_ended_guests() {
   auto step = co_await steps_.acquire();
-  if (context_.closing || !lease_.is_held()) co_return ok();
+  if (context_.closing) co_return ok();
   co_return co_await lease_.strike_off_ended_guests();
 }
 

@@ -415,6 +415,7 @@ bool Lease::lists_an_ended_guest() const {
 }
 
 Task<Status> Lease::strike_off_ended_guests() {
+  if (!is_held()) CO_TRY(co_await claim_.load());
   const uint64_t judged = claim_.version();
   CO_TRY(co_await context_.registry.refresh());
   co_return co_await claim_.update([&](LeaseRecord& next) {

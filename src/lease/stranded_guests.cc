@@ -30,6 +30,15 @@ void strand_guest(LeaseRecord& lease, Hold hold) {
   *std::ranges::min_element(lease.stranded, {}, &Hold::tenure) = hold;
 }
 
+bool says_it_has_no_stopped_guest(HostTag host, const Registry& registry,
+                                  const Geometry& geometry) {
+  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
+    const Bulletin& bulletin = peer.record.bulletin;
+    return peer.is_live() && bulletin.has_counted_guests && bulletin.stopped_on == 0 &&
+           tag_of_host(geometry, peer.record.name) == host;
+  });
+}
+
 void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
                          const Geometry& geometry) {
   for (Hold& hold : lease.stranded) {

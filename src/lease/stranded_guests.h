@@ -5,7 +5,7 @@
 // Invariants:
 // - A host is listed by the very write that ends its hold, so before anybody else changes the file.
 // - It is struck off only on its own word, or the operator's, or for want of room. Any claim does
-//   that, and so does a holder, since that word is lost when its host goes away again.
+//   that, and so do a holder and a sweep, since that word is lost when its host goes away again.
 // - A host that lists itself has already said in its slot that it has such a guest.
 #pragma once
 
@@ -26,6 +26,7 @@ constexpr uint32_t bit_of_file(FileId file) { return 1u << file.index.value % 32
 
 void strand_guest(LeaseRecord& lease);  // the last holder's
 void strand_guest(LeaseRecord& lease, Hold hold);
+bool says_it_has_no_stopped_guest(HostTag host, const Registry& registry, const Geometry& geometry);
 // For these two, the slots must have been read after the record.
 void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
                          const Geometry& geometry);

@@ -1,6 +1,7 @@
 #include "volume/sweeper.h"
 
 #include "base/hooks.h"
+#include "lease/stranded_guests.h"
 
 namespace atsfs {
 namespace {
@@ -28,7 +29,9 @@ Task<> Sweeper::run(bool inherited) {
     const bool due = context_.registry.is_janitor()
                          ? asked || context_.has_passed(routine)
                          : retry_delay > 0s && context_.has_passed(routine);
-    if (!begun && (std::exchange(inherited, false) || due)) {
+    // Our tidier may have yet to list it.
+    const bool has_a_host_returned = context_.tidy_queue.is_idle() && !returned_hosts().empty();
+    if (!begun && (std::exchange(inherited, false) || due || has_a_host_returned)) {
       context_.tidy_queue.begin_sweep();
       begun = true;
     }
@@ -49,10 +52,12 @@ Task<Result<bool>> Sweeper::sweep() {
   for (const Peer& peer : context_.registry.peers()) {
     if (peer.record.sweep_due) ended.push_back(peer.incarnation());
   }
+  const std::vector<HostTag> returned = returned_hosts();
   bool complete = true;
   if (guard("sweep_finds_orphans")) {
     CO_ASSIGN(complete, co_await find_work());
   }
+  for (HostTag host : returned) listed_hosts_.erase(host);
   // If we die now, our own slot will ask for a sweep.
   CO_TRY(co_await context_.tidy_queue.announced());
   for (Incarnation incarnation : ended) CO_TRY(co_await clear_flag(incarnation));
@@ -79,6 +84,9 @@ Task<Result<bool>> Sweeper::find_work() {
       }
       const Status dropped = co_await drop_stray_mark({first + step, lease.generation}, lease);
       complete &= dropped.has_value();
+      const Status struck =
+          co_await strike_off_ended_guests({first + step, lease.generation}, lease);
+      complete &= struck.has_value();
       if (!context_.registry.has_ended(lease.writer)) continue;
       if (!inode.linked || lease.tidy_due || lease.writer) {
         context_.tidy_queue.add({first + step, lease.generation});
@@ -97,6 +105,30 @@ Task<Status> Sweeper::drop_stray_mark(FileId file, const LeaseRecord& lease) {
   if (!has_our_mark) co_return ok();
   const std::shared_ptr<Image> image = images_.get(file);
   co_return co_await image->lease_holder().drop_stray_mark();
+}
+
+// Nobody else looks at a lease that no host holds.
+Task<Status> Sweeper::strike_off_ended_guests(FileId file, const LeaseRecord& lease) {
+  if (lease.writer && !lease.background && context_.registry.has_ended(lease.writer))
+    listed_hosts_.insert(lease.last_holder);  // as it is about to be
+  if (!lease.has_stranded_guests()) co_return ok();
+  LeaseRecord shortened = lease;
+  forget_ended_guests(shortened, file, context_.registry, context_.geometry());
+  for (const Hold& hold : shortened.stranded) {
+    if (hold != Hold{}) listed_hosts_.insert(hold.host);
+  }
+  if (shortened.stranded == lease.stranded) co_return ok();
+  const std::shared_ptr<Image> image = images_.get(file);
+  co_return co_await image->lease_holder().strike_off_ended_guests();
+}
+
+std::vector<HostTag> Sweeper::returned_hosts() const {
+  std::vector<HostTag> returned;
+  for (HostTag host : listed_hosts_) {
+    if (says_it_has_no_stopped_guest(host, context_.registry, context_.geometry()))
+      returned.push_back(host);
+  }
+  return returned;
 }
 
 Task<Status> Sweeper::clear_flag(Incarnation ended) {

@@ -163,6 +163,24 @@ def test_a_host_that_came_back_may_go_away_again(cast, restarted):
     assert cast.target(blockdev(there)).status() == "inmigrate"
 
 
+@pytest.mark.parametrize("is_used_meanwhile", [False, True])
+def test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held(cast, is_used_meanwhile):
+    lab = cast.lab()
+    (crashed, peer), (here, there) = lab.hosts, images(lab)
+    lost = writing(cast.qemu(blockdev(here)))
+    crashed.kill()
+    lost.kill()
+    lab.atsfs("evict", peer.mount, "h0")
+    if is_used_meanwhile:
+        writing(cast.qemu(blockdev(there)), "B").quit()
+        wait_until_free(lab, there)
+    wait_until(lambda: is_listed_as_stranded(lab), "the host to be listed", 60)
+    crashed.start()
+    wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
+    crashed.stop()
+    assert cast.target(blockdev(there)).status() == "inmigrate"
+
+
 @with_and_without_locks
 def test_a_stopped_hosts_guest_cannot_be_migrated_to_a_target_that_started_early(cast, locking):
     lab = cast.lab(hosts=3)

@@ -66,22 +66,6 @@ def test_nor_can_one_that_had_only_read_its_disk(cast):
     expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
 
 
-@known_issue("a host is struck off only the leases that somebody holds while it is back")
-def test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held(cast):
-    lab = cast.lab()
-    here, there = images(lab)
-    lost = writing(cast.qemu(blockdev(here)))
-    lab.hosts[0].kill()
-    lost.kill()
-    lab.atsfs("evict", lab.hosts[1].mount, "h0")
-    writing(cast.qemu(blockdev(there)), "B").quit()
-    time.sleep(3)
-    lab.hosts[0].start()
-    time.sleep(5)
-    lab.hosts[0].stop()
-    expect(cast.target(blockdev(there)).status() == "inmigrate", "a restore was refused, though no old guest lives")
-
-
 @known_issue("a source that keeps its descriptor makes no call at its switchover, nor when it goes on")
 def test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_its_name(cast):
     lab = cast.lab()
