@@ -1,6 +1,6 @@
 # With no locks, the left-over target of a failed migration overwrote a newer disk
 
-Broken: P4. Fixed but for one case, for which no fix is possible. Found by the review of c8361e0.
+Broken: P4. Fixed but for one case. Found by the review of c8361e0.
 
 **How it showed.** A migration failed, its source ran on and ended, and so did a later guest. `cont` on the old target
 worked, and its first write destroyed what both had flushed.
@@ -15,14 +15,23 @@ open.
 A resume begins a tenure as well, and its guest's target would have lost the disk after the switchover. So the lease records
 which tenures only carried a hold on. That also mends such a migration with locks.
 
-What remains: the source keeps its descriptor, and nobody cancels the name while it runs. We then see it write, flush and
-close, and the target write, just as in a migration whose switchover came after that flush. So too if its host is named again, since a target that still waits may be used for the next attempt.
+We took a source that keeps its descriptor to make no call as it goes on. A trace showed one: QEMU seeks to the end of an image as it
+takes it up again. It does so otherwise only at an open, when it has no lease, and after its own truncate. So any other such seek,
+by a guest that holds the lease with no lock, counts as a cancellation that no new name undoes. The name itself stays.
+
+What remains: the source had not written, and so held no lease, as the target started. If it has none at its seek either, that seek is
+also that of a guest which has just arrived, and whose next target is waiting: each then writes in a new tenure, and the target
+that follows must be refused in one case and served in the other. Their earlier calls do differ, so this is no proof. Counting an
+opening's seeks, and judging targets that found no holder, has not been tried.
 
 **Test.** `test_the_target_of_a_failed_migration_without_locks_cannot_write_later` and
-`test_nor_can_it_if_its_source_kept_its_descriptor`. They fail on the programs of 798fa8f.
-`test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_its_name` is expected to fail.
+`test_nor_can_it_if_its_source_kept_its_descriptor` fail on the programs of 798fa8f, and
+`test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_its_name` on those of 6366beb. The test after that
+shows that a resize, a pause and a reset are not taken for going on.
+`test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_not_written` is expected to fail.
 
-**Cost.** 16 bytes in a lease, with the feature `stale_guests`. A saved token has one more field.
+**Cost.** 16 bytes in a lease, with the feature `stale_guests`. A saved token has one more field. A compare-and-write at such a seek.
+A second target that was already waiting is then refused too, as with locks, and on that image a new name never again undoes a cancellation.
 
 **Attacks.** A cancelled attempt, a second one with two restarts of either daemon, then a restart, a fence and a resume
-before the target's first write, and a further migration. In all eight cases the rightful guest kept its disk.
+before the target's first write, and a further migration. In all eight cases the rightful guest kept its disk. None yet on the seek.

@@ -29,8 +29,19 @@ void forget_opens(Request request) {
   }
 }
 
+// QEMU seeks to the end of an image as it opens it, after it has resized it, and as it takes it up
+// after a switchover. With no locks, that is the only sign of a source whose migration has failed.
+Task<> note_guests_seek(Opening& opening) {
+  const bool follows_a_resize = std::exchange(opening.has_truncated, false);
+  if (!runs_a_guest(opening.program()) || follows_a_resize ||
+      !guard("seek_shows_a_source_running_on"))
+    co_return;
+  (void)co_await opening.handle->note_running_on();  // an error would keep the guest from running
+}
+
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
   forget_opens(request);
+  if (info.fh) co_await note_guests_seek(request.opening(info.fh));
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));

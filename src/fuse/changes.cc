@@ -185,6 +185,7 @@ bool is_surely_placed(Node& node, Change change, uint32_t thread, uint64_t true_
 Task<Status> truncate(Request request, Opening& opening, uint64_t size) {
   Handle& handle = *opening.handle;
   const bool shrinks = size < handle.size();
+  opening.has_truncated = true;
   Nodes::Move move = begin_resize(request.filesystem, opening);
   const Status truncated = co_await handle.truncate(size);
   note_change(request.filesystem, opening);

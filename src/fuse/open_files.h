@@ -54,6 +54,7 @@ struct Opening {
   uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
+  bool has_truncated = false;       // since its last seek to the end
   bool has_looked_beneath = false;  // see lock_backing_files()
   struct {
     uint64_t sure = 0, lags_begun = 0;

@@ -324,6 +324,12 @@ void Handle::hand_over() {
   });
 }
 
+Task<Status> Handle::note_running_on() {
+  if (is_suspended() || !user_->has_changed || user_->access != Access::none) co_return ok();
+  const std::shared_ptr<Image> image = image_;
+  co_return co_await image->lease_holder().note_running_on();
+}
+
 std::shared_ptr<Shortcut> Handle::shortcut() { return image_->shortcut(*user_); }
 void Handle::recall_shortcut() { image_->recall_shortcut(*user_); }
 

@@ -406,6 +406,11 @@ Task<Status> LeaseHolder::note_sharing() {
   co_return co_await lease_.note_sharing();
 }
 
+Task<Status> LeaseHolder::note_running_on() {
+  auto step = co_await steps_.acquire();
+  co_return state_ == writing ? co_await lease_.note_running_on() : ok();
+}
+
 Task<Status> LeaseHolder::forget_stranded_guests() {
   auto step = co_await steps_.acquire();
   co_return co_await lease_.forget_stranded_guests();

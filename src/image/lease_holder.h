@@ -68,6 +68,7 @@ class LeaseHolder {
   Task<> forget_ended_lock();
   Task<Status> note_sharing();
   void note_stranded_guest() { lease_.note_stranded_guest(); }
+  Task<Status> note_running_on();
   Task<Status> forget_stranded_guests();
   Task<Status> list_stranded_guest(Tenure known);
   Task<Status> strike_off_ended_guests();  // if the lease is held

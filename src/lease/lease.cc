@@ -165,8 +165,9 @@ void Lease::note_cancellation(LeaseRecord& lease) const {
                               lease.writer != lease.successor &&
                               context_.registry.is_answering(lease.writer);
   if (!source_goes_on || !session_.has(Feature::stale_guests)) return;
+  const bool is_for_good = lease.last_cancellation != 0 && lease.cancelled_for == HostTag{};
   lease.last_cancellation = ++lease.handoffs;
-  lease.cancelled_for = tag_of(context_, lease.successor);
+  if (!is_for_good) lease.cancelled_for = tag_of(context_, lease.successor);
 }
 
 void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
@@ -269,6 +270,16 @@ Task<Status> Lease::note_lock() {
 Task<Status> Lease::forget_lock() {
   ATSFS_ASSERT(is_foreground_writer());
   return amend([](LeaseRecord& next) { next.is_locked = false; });
+}
+
+// As a cancellation that no new name undoes. The name stays, for the next attempt.
+Task<Status> Lease::note_running_on() {
+  ATSFS_ASSERT(is_foreground_writer());
+  if (claim_->is_locked || !session_.has(Feature::stale_guests)) co_return ok();
+  co_return co_await amend([](LeaseRecord& next) {
+    next.last_cancellation = ++next.handoffs;
+    next.cancelled_for = {};
+  });
 }
 
 Task<Status> Lease::raise_reuse_count() {

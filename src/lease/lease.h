@@ -58,6 +58,8 @@ class Lease {
   // Needs no lease. But only the host that held it last can vouch for its release.
   Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Status> cancel_successor(Incarnation successor);  // if it is the one that is named
+  // The writer's guest has no lock, and goes on after a switchover. Its targets are left over.
+  Task<Status> note_running_on();
   // A restart adopts the names of open files (volume/adoption.h), and the rest at their next open.
   bool names_an_earlier_life(const LeaseRecord& lease) const;
   Task<Status> inherit_name();

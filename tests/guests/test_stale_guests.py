@@ -272,6 +272,46 @@ def test_nor_can_it_if_its_source_kept_its_descriptor(cast, meanwhile):
     assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
 
 
+@pytest.mark.parametrize("format", ["raw", "qcow2"])
+@pytest.mark.parametrize("name", ["left", "given again"])
+def test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_its_name(cast, name, format):
+    lab = cast.lab()
+    here, there = images(lab, format)
+    source = writing(cast.qemu(blockdev(here, format, "off")))
+    name_successor(lab, there)
+    target = cast.target(blockdev(there, format, "off"), "-S")
+    assert source.migrates_to(target)
+    source.qmp("cont")
+    if name == "given again":
+        lab.atsfs("handoff", here, "--cancel")
+        name_successor(lab, there)
+    writing(source, "B").quit()
+    target.qmp("cont")
+    assert not target.writes("C", MiB)
+    assert qcow2_has(there, "B", MiB) if format == "qcow2" else peek(there, MiB) == b"B"
+
+
+def test_the_next_attempt_succeeds_under_that_name_whatever_its_source_does_meanwhile(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    left_over = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(left_over)
+    source.qmp("cont")
+    target = cast.target(blockdev(there, locking="off"))
+    left_over.qmp("cont")
+    assert not left_over.writes("C", MiB)
+
+    assert not source.qmp("block_resize", size=1024 * MiB, **{"node-name": "top"})
+    for command in ("stop", "cont", "system_reset", "query-block", "query-named-block-nodes"):
+        source.qmp(command)
+    assert writing(source, "B").migrates_to(target)
+    source.qmp("query-block")
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    assert target.reads("B", MiB) and target.writes("D", MiB)
+
+
 def test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_of_its_own(cast):
     lab = cast.lab()
     here, there = images(lab)

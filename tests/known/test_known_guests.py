@@ -66,11 +66,11 @@ def test_nor_can_one_that_had_only_read_its_disk(cast):
     expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
 
 
-@known_issue("a source that keeps its descriptor makes no call at its switchover, nor when it goes on")
-def test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_its_name(cast):
+@known_issue("a target is judged by who held the image as it started, and nobody did")
+def test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_not_written(cast):
     lab = cast.lab()
     here, there = images(lab)
-    source = writing(cast.qemu(blockdev(here, locking="off")))
+    source = cast.qemu(blockdev(here, locking="off"))
     name_successor(lab, there)
     target = cast.target(blockdev(there, locking="off"), "-S")
     assert source.migrates_to(target)
