@@ -12,7 +12,8 @@ Once the host had left, no slot spoke for it.
 they have no such guest. The last holder is no exception any more: a host that gives up a lease under a living guest first says
 so in its slot. So a guest that has outlived `atsfs unexport --force` now counts as stopped.
 
-A sweep of the file table does the same for the leases that nobody holds. The host that swept up after the takeover sweeps again when
+A sweep of the file table does the same for the leases that nobody holds. One that still names the lost host as its writer is
+marked as a tidier would leave it, or the next claim would list that host. The host that swept up after the takeover sweeps again when
 the lost one is back with no stopped guest. Otherwise the routine sweep finds them, every ten minutes, and a host that leaves
 sooner stays listed. Believing the slot that it left would be quicker, but an old slot can outlast that of a later life which
 crashed, and would then let a stale guest in.

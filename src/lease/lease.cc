@@ -430,7 +430,9 @@ Task<Status> Lease::strike_off_ended_guests() {
   const uint64_t judged = claim_.version();
   CO_TRY(co_await context_.registry.refresh());
   co_return co_await claim_.update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_) || claim_.version() != judged || !lists_an_ended_guest())
+    if (!is_generation(next, file_) || claim_.version() != judged) return Decision::leave;
+    if (!forget_ended_writer(next, context_.registry, context_.geometry()) &&
+        !lists_an_ended_guest())
       return Decision::leave;
     forget_ended_guests(next, file_, context_.registry, context_.geometry());
     return Decision::write;

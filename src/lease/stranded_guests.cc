@@ -39,6 +39,16 @@ bool says_it_has_no_stopped_guest(HostTag host, const Registry& registry,
   });
 }
 
+bool forget_ended_writer(LeaseRecord& lease, const Registry& registry, const Geometry& geometry) {
+  if (!lease.writer || lease.background || !registry.has_ended(lease.writer) ||
+      !says_it_has_no_stopped_guest(lease.last_holder, registry, geometry)) {
+    return false;
+  }
+  lease.background = lease.is_abandoned = true;
+  lease.is_locked = false;
+  return true;
+}
+
 void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
                          const Geometry& geometry) {
   for (Hold& hold : lease.stranded) {

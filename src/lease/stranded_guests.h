@@ -27,7 +27,10 @@ constexpr uint32_t bit_of_file(FileId file) { return 1u << file.index.value % 32
 void strand_guest(LeaseRecord& lease);  // the last holder's
 void strand_guest(LeaseRecord& lease, Hold hold);
 bool says_it_has_no_stopped_guest(HostTag host, const Registry& registry, const Geometry& geometry);
-// For these two, the slots must have been read after the record.
+// For these three, the slots must have been read after the record.
+// The next claim would list an ended writer. If its host has no stopped guest, this leaves the
+// lease as a tidier would that had replaced it and ended. True if it has.
+bool forget_ended_writer(LeaseRecord& lease, const Registry& registry, const Geometry& geometry);
 void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
                          const Geometry& geometry);
 // One whose image another has held since. Of several, one whose host is mounted.

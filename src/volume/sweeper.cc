@@ -109,15 +109,16 @@ Task<Status> Sweeper::drop_stray_mark(FileId file, const LeaseRecord& lease) {
 
 // Nobody else looks at a lease that no host holds.
 Task<Status> Sweeper::strike_off_ended_guests(FileId file, const LeaseRecord& lease) {
-  if (lease.writer && !lease.background && context_.registry.has_ended(lease.writer))
-    listed_hosts_.insert(lease.last_holder);  // as it is about to be
-  if (!lease.has_stranded_guests()) co_return ok();
   LeaseRecord shortened = lease;
+  const bool forgets_its_writer =
+      forget_ended_writer(shortened, context_.registry, context_.geometry());
   forget_ended_guests(shortened, file, context_.registry, context_.geometry());
+  if (lease.writer && !lease.background && context_.registry.has_ended(lease.writer))
+    listed_hosts_.insert(lease.last_holder);  // as the next claim would
   for (const Hold& hold : shortened.stranded) {
     if (hold != Hold{}) listed_hosts_.insert(hold.host);
   }
-  if (shortened.stranded == lease.stranded) co_return ok();
+  if (!forgets_its_writer && shortened.stranded == lease.stranded) co_return ok();
   const std::shared_ptr<Image> image = images_.get(file);
   co_return co_await image->lease_holder().strike_off_ended_guests();
 }

@@ -135,10 +135,14 @@ def test_while_a_guests_host_is_away_only_a_holder_can_migrate(cast, locking, en
     assert cast.target(blockdev(there, locking=locking)).status() == "inmigrate"
 
 
+def lease_of_the_image(lab):
+    (lease,) = lab.json("inspect", lab.url, "lease", "/disk")["records"]
+    return lease["fields"]
+
+
 def is_listed_as_stranded(lab):
     """Whether the lease of the image lists any host."""
-    (lease,) = lab.json("inspect", lab.url, "lease", "/disk")["records"]
-    return bool(lease["fields"]["stranded"])
+    return bool(lease_of_the_image(lab)["stranded"])
 
 
 @pytest.mark.parametrize("restarted", ["at home", "elsewhere"])
@@ -174,10 +178,17 @@ def test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held(cast, is_
     if is_used_meanwhile:
         writing(cast.qemu(blockdev(there)), "B").quit()
         wait_until_free(lab, there)
-    wait_until(lambda: is_listed_as_stranded(lab), "the host to be listed", 60)
+
+    def is_or_will_be_listed():
+        lease = lease_of_the_image(lab)
+        return bool(lease["stranded"] or lease["writer"] and not lease["background"])
+
+    assert is_or_will_be_listed()
     crashed.start()
-    wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
+    wait_until(lambda: not is_or_will_be_listed(), "the host to be struck off", 60)
     crashed.stop()
+    writing(cast.qemu(blockdev(there)), "C").quit()
+    wait_until_free(lab, there)
     assert cast.target(blockdev(there)).status() == "inmigrate"
 
 
