@@ -11,6 +11,10 @@ migrated too, and nothing shows whose target a new one is. `atsfs resume` lists 
 
 **Fix.** The log and the guide to guests point to `atsfs status`, which lists every stopped process.
 
+The refusal cannot go. Let the target start, and let the holder then end and close: either it has migrated, or it has quit and the
+old QEMU is migrated in its place. The old one's calls reach no daemon, and those of the other two are the same in both cases. So
+whatever serves the first loses the holder's writes in the second.
+
 **Test.** `test_a_refused_target_is_told_where_to_find_the_guest_of_a_dead_mount` follows that advice, and fails on the old
 message. `test_a_guest_migrates_although_an_old_one_lives_on_a_dead_mount` is expected to fail.
 

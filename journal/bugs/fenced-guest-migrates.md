@@ -16,7 +16,8 @@ on. The host's word is in its slot, and not in each lease, since after a reboot 
 What remains: the old host is away, and a live host holds the image as the target starts. The holder's own migration must
 work then, with no new step, or a dead host would pin every guest that it once had. In both cases the LUN holds the same
 records, and the target makes the same calls. With no locks neither source makes any. With locks the holder must end before
-the switchover, and an ending QEMU unlocks as a migrating one does. Only the stream between the two QEMUs differs, and we do
+the switchover, and an ending QEMU unlocks as a migrating one does: traced with `-blockdev`, both unlock bytes 100, 101 and 201
+and close, and do nothing else. The time until the close shows nothing, since a source may be ended at once. Only the stream between the two QEMUs differs, and we do
 not see it. The libvirt hook is told the source, and refuses. A lease has room for four hosts, and then forgets the oldest.
 
 **Test.** `test_a_guest_that_cannot_be_resumed_cannot_be_migrated` and the two after it, in

@@ -7,7 +7,8 @@ Broken: a guest on a socket is told of a resize. Open. Found by a tester.
 **Cause.** The target's QEMU gets the new size with its first question, so nothing is announced. The guest's driver has the source's.
 
 **Fix.** None has been tried. QEMU passes an announcement on only if the size differs from its own copy, so the target would have to
-be shown the old size first.
+be shown another size first. It asks as it starts, which may be before the source has noticed the resize and could leave a note. To
+show every target a false size, then or later, would now and then let its guest see that.
 
 **Test.** `test_a_guest_is_told_of_a_resize_that_came_just_before_its_migration`, which is expected to fail.
 
