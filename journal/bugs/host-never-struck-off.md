@@ -14,14 +14,14 @@ so in its slot. So a guest that has outlived `atsfs unexport --force` now counts
 
 A sweep of the file table does the same for the leases that nobody holds. One that still names the lost host as its writer is
 marked as a tidier would leave it, or the next claim would list that host. The host that swept up after the takeover sweeps again when
-the lost one is back with no stopped guest. Otherwise the routine sweep finds them, every ten minutes, and a host that leaves
+the lost one is back with no stopped guest, until it finds it on no lease. Otherwise the routine sweep finds them, every ten minutes, and a host that leaves
 sooner stays listed. Believing the slot that it left would be quicker, but an old slot can outlast that of a later life which
 crashed, and would then let a stale guest in.
 
 **Test.** `test_a_host_that_came_back_may_go_away_again` and `test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held`.
 Without the fix the host stays listed.
 
-**Cost.** A read of the slots and a compare-and-write for each such lease, once, and a second sweep. A heartbeat before a release under a living guest.
+**Cost.** A read of the slots and a compare-and-write for each such lease, once, and two more sweeps. A heartbeat before a release under a living guest.
 
 **Attacks.** A host was stopped or killed under a QEMU and came back; in three such cases that QEMU could not migrate over a
 newer disk. But one whose file export was forced off can, with locks or without, as it could before this fix: only a socket's

@@ -29,8 +29,7 @@ Task<> Sweeper::run(bool inherited) {
     const bool due = context_.registry.is_janitor()
                          ? asked || context_.has_passed(routine)
                          : retry_delay > 0s && context_.has_passed(routine);
-    // Our tidier may have yet to list it.
-    const bool has_a_host_returned = context_.tidy_queue.is_idle() && !returned_hosts().empty();
+    const bool has_a_host_returned = !unfinished_ && has_a_listed_host_returned();
     if (!begun && (std::exchange(inherited, false) || due || has_a_host_returned)) {
       context_.tidy_queue.begin_sweep();
       begun = true;
@@ -52,12 +51,11 @@ Task<Result<bool>> Sweeper::sweep() {
   for (const Peer& peer : context_.registry.peers()) {
     if (peer.record.sweep_due) ended.push_back(peer.incarnation());
   }
-  const std::vector<HostTag> returned = returned_hosts();
+  listed_hosts_.clear();
   bool complete = true;
   if (guard("sweep_finds_orphans")) {
     CO_ASSIGN(complete, co_await find_work());
   }
-  for (HostTag host : returned) listed_hosts_.erase(host);
   // If we die now, our own slot will ask for a sweep.
   CO_TRY(co_await context_.tidy_queue.announced());
   for (Incarnation incarnation : ended) CO_TRY(co_await clear_flag(incarnation));
@@ -107,29 +105,28 @@ Task<Status> Sweeper::drop_stray_mark(FileId file, const LeaseRecord& lease) {
   co_return co_await image->lease_holder().drop_stray_mark();
 }
 
-// Nobody else looks at a lease that no host holds.
+// Nobody else looks at a lease that no host holds. Another's write can make this do nothing, so a
+// host is watched until a sweep has found it on none.
 Task<Status> Sweeper::strike_off_ended_guests(FileId file, const LeaseRecord& lease) {
-  LeaseRecord shortened = lease;
-  const bool forgets_its_writer =
-      forget_ended_writer(shortened, context_.registry, context_.geometry());
-  forget_ended_guests(shortened, file, context_.registry, context_.geometry());
-  if (lease.writer && !lease.background && context_.registry.has_ended(lease.writer))
-    listed_hosts_.insert(lease.last_holder);  // as the next claim would
-  for (const Hold& hold : shortened.stranded) {
+  for (const Hold& hold : lease.stranded) {
     if (hold != Hold{}) listed_hosts_.insert(hold.host);
   }
-  if (!forgets_its_writer && shortened.stranded == lease.stranded) co_return ok();
+  if (lease.writer && !lease.background && context_.registry.has_ended(lease.writer))
+    listed_hosts_.insert(lease.last_holder);  // as the next claim would
+  LeaseRecord shortened = lease;
+  forget_ended_guests(shortened, file, context_.registry, context_.geometry());
+  if (!forget_ended_writer(shortened, context_.registry, context_.geometry()) &&
+      shortened.stranded == lease.stranded) {
+    co_return ok();
+  }
   const std::shared_ptr<Image> image = images_.get(file);
   co_return co_await image->lease_holder().strike_off_ended_guests();
 }
 
-std::vector<HostTag> Sweeper::returned_hosts() const {
-  std::vector<HostTag> returned;
-  for (HostTag host : listed_hosts_) {
-    if (says_it_has_no_stopped_guest(host, context_.registry, context_.geometry()))
-      returned.push_back(host);
-  }
-  return returned;
+bool Sweeper::has_a_listed_host_returned() const {
+  return std::ranges::any_of(listed_hosts_, [&](HostTag host) {
+    return says_it_has_no_stopped_guest(host, context_.registry, context_.geometry());
+  });
 }
 
 Task<Status> Sweeper::clear_flag(Incarnation ended) {

@@ -25,7 +25,7 @@ class Sweeper {
   Task<Result<bool>> find_work();
   Task<Status> drop_stray_mark(FileId file, const LeaseRecord& lease);
   Task<Status> strike_off_ended_guests(FileId file, const LeaseRecord& lease);
-  std::vector<HostTag> returned_hosts() const;
+  bool has_a_listed_host_returned() const;
   Task<Status> clear_flag(Incarnation ended);
 
   ImageContext& context_;
