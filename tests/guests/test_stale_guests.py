@@ -181,7 +181,7 @@ def test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held(cast, is_
 
     def is_or_will_be_listed():
         lease = lease_of_the_image(lab)
-        return bool(lease["stranded"] or lease["writer"] and not lease["background"])
+        return bool(lease["stranded"] or lease["writer"]["number"] and not lease["background"])
 
     assert is_or_will_be_listed()
     crashed.start()
