@@ -23,4 +23,6 @@ before the rename and is held up inside the kernel until the directory has been 
 killed as it ends can leave the old file's second name.
 
 **Attacks.** A writer was refused, as was one with only a mapping. A reader, a copy onto itself and a dangling link were
-no obstacle, nor, in 120 copies, a name that had just been made or removed, here or by a peer. None yet on the second name.
+no obstacle, nor, in 120 copies, a name that had just been made or removed, here or by a peer.
+In 1,500 copies beside a program that kept opening the file, it never had one with no name, and two were kept. Racing copies left
+no second name behind. With no hard links the refusal comes only after the whole copy has been made.

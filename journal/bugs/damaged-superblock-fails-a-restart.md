@@ -23,4 +23,6 @@ a successor that went back on that would break what the upgrade has been told.
 
 **Attacks.** Open files outlasted a restart and a crash with 4 KiB overwritten, 64 KiB zeroed or a medium error, and
 after a peer's upgrade, change of deadlines or grow. If the damage came before the host had noticed that grow, `atsfs
-restart --check` refused, and a restart all the same failed; that is fixed since. None yet on that, or on timed fencing.
+restart --check` refused, and a restart all the same failed; it starts now.
+With timed fencing a successor went on, and wrote nothing once its slot was wiped or the LUN formatted. **The old size does not do
+once the new space is in use:** writes there gave EIO, and a takeover whose journal names a map block there failed until a repair. No data was lost.

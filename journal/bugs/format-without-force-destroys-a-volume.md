@@ -18,4 +18,5 @@ and `test_a_wiped_volume_of_two_files_and_odd_journals_is_not_formatted`. Withou
 
 **Cost.** One small read for each MiB of metadata, and 1,400 more. Up to 3% more room for journals. A format that was cut off needs `--force --skip-qualify` to be run again.
 
-**Attacks.** The first case was run again, and is gone. Both variants of the test fail with the programs of c8361e0. None yet on the sizes.
+**Attacks.** The first case was run again, and is gone. Both variants of the test fail with the programs of c8361e0.
+All of 60 wiped volumes with two files and random journals were refused. The programs of 6366beb mount a volume whose room is rounded.

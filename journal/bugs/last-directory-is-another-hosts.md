@@ -13,4 +13,4 @@ mount nowhere.
 
 **Cost.** One question to that daemon, and up to 10 s if it is stopped.
 
-**Attacks.** None yet.
+**Attacks.** Its test fails with the programs of 6366beb. A second mount in the midst of a restart is still refused, and the open file goes on.

@@ -14,4 +14,5 @@ block may have been freed meanwhile. To ask the daemon would have told only of w
 **Cost.** They read 128 KiB for each 16 GiB of an image that has any data, as `check` does, which takes 13 s on a full volume of
 200 TiB. Their own time there was not measured.
 
-**Attacks.** None yet.
+**Attacks.** Some 3,000 runs beside truncates, punches and deletes reported no damage. One unreadable copy is passed over, and two are told.
+With data in 2,000 stretches each took 1.1 s, against 0.3 s. An older fault showed: `status` can apply old records to a later root page, and call the volume full.

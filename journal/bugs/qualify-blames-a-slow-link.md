@@ -13,4 +13,4 @@ A wrong answer. Fixed. Found by reading, while tracing why the tests of emulated
 
 **Cost.** A qualification over such a link takes as long as it needs.
 
-**Attacks.** None yet.
+**Attacks.** A real target that held one write in the midst of the window still failed the zeroing, with "no answer within 120 s". A slow link was not tried.

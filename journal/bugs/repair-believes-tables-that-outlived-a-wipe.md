@@ -18,4 +18,5 @@ Nor do `test_nor_is_it_if_the_slots_are_lost_too` and `test_the_operator_can_say
 **Cost.** If another volume's slots were copied over all of the right ones, they must be zeroed by hand before a repair.
 With the slots and the copy lost, up to 800,000 small reads, and the right superblock may be refused too.
 
-**Attacks.** Its test was run again, and passes. The change was read, and no other damage was tried. None yet on the search.
+**Attacks.** Its test was run again, and passes. The change was read, and no other damage was tried.
+On 1 TiB whose first 2 MiB were wiped, the search let the right superblock through, and the repair took 22 s.

@@ -24,4 +24,4 @@ the file keeps its name. The case of two lives has no test. For 0.2:
 sound files too. An upgrade logs in as an observer first.
 
 **Attacks.** 28 repairs after hosts were killed under load, with both kinds of fencing and some power cuts, set no sound
-file aside. No lease was damaged in those runs. None yet on the rule for 0.2.
+file aside. No lease was damaged in those runs. The rule for 0.2 was read, and its test of `upgrade` fails with the programs of 6366beb. No daemon of 0.2 was run.

@@ -15,4 +15,4 @@ serves where an older repair has left such a page.
 
 **Cost.** Two writes for each delete, and one more reading of the maps before that refusal.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and is gone: the second repair ends, and the volume is consistent. The change was read. No repair was interrupted.

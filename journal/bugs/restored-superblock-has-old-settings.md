@@ -17,4 +17,4 @@ it. Still open, too: a mount with no repair before it believes sector 0 alone.
 
 **Cost.** After a repair of the copy, takeovers reset the LUN until `qualify --record-in` is repeated.
 
-**Attacks.** None yet.
+**Attacks.** A repair by a restored sector 0 kept the data. By reading, its first writes already have the new settings, so an interruption brings no verdict back.

@@ -29,4 +29,6 @@ tests after that, and `Reformat.SendsNothingMoreOnceAnotherFormatHasTakenItsPlac
 in use, and after a format that was cut off, one for timed fencing waits for 15 s and the delay.
 
 **Attacks.** The first case is gone, and both tests fail with the fix taken out. Plain and forced formats still work with both
-kinds of fencing, and from timed fencing to reservations. None yet on the mark.
+kinds of fencing, and from timed fencing to reservations.
+With the mark, formats outlasted a stall of 90 s, an outage, a pause and lost replies. Of 16 races of three formats, 13 made a consistent volume, and in the rest all failed.
+**The wait for an earlier format follows the look for hosts:** where a killed format had left its mark in a whole volume, the next destroyed that under a host that mounted in the wait.

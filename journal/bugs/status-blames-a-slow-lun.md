@@ -13,4 +13,4 @@ the daemon or through an emulated kernel, which is some twenty times slower than
 
 **Cost.** On a slow LUN `status` can run for longer than its `--timeout`. On a silent one it ends as before.
 
-**Attacks.** None yet.
+**Attacks.** With `--timeout 3s` it ended as critical in 3.2 s or less when the array fell silent after 20 reads, held a single one, or answered BUSY or NOT READY.

@@ -21,4 +21,4 @@ None of those limits stands for a promise. Two faults of the product came to lig
 
 **Cost.** The fuzzer no longer passes through the closing thread, which has tests of its own.
 
-**Attacks.** None yet.
+**Attacks.** See [the review](../reviews/changed-tests-noise-and-tools.md). It accepts three of the six changes. Those to the guide, the benchmark and the history are less strict than what they replace.
