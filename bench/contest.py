@@ -106,11 +106,6 @@ class Contest:
 
     def measure(self, subject, streams_by_host, seconds, meanwhile=None, doomed=(), quitting=()):
         """Sends the traffic and then reads back what it wrote, on the hosts that are still there."""
-        if self.options.quick:  # so that only an error is a miss, however slow the machine is
-            streams_by_host = {
-                host: {name: stream | {"max_in_flight": 10**6} for name, stream in streams.items()}
-                for host, streams in streams_by_host.items()
-            }
         hosts = streams_by_host.keys() - doomed
         before, disturbance = subject.counters(hosts), Disturbance(subject)
         traffic = subject.crowd.run(

@@ -77,6 +77,8 @@ def silent_path(contest):
         with contest.subjects(OURS, array_options={"portals": 4}) as subjects:
             for subject in contest.in_order(subjects):
                 stream = {0: {"guest": {**TRICKLE, "rate": 10_000}}}
+                if contest.options.quick:  # its silence alone fills three quarters of the usual bound
+                    stream[0]["guest"]["max_in_flight"] = 10**6
                 calm = contest.measure(subject, stream, calm_seconds).p99("guest")
                 measured = contest.measure(
                     subject, stream, settling + seconds, partial(flap, subject)

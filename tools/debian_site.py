@@ -15,7 +15,7 @@ from guest import KERNEL_ARGUMENTS
 from processes import wait_until
 from san import San
 
-PATIENCE_SECONDS = 900  # a format tests the array, and has taken a busy emulator six minutes
+PATIENCE_SECONDS = 400
 PACKAGES = """systemd-sysv udev dbus kmod procps iproute2 e2fsprogs curl linux-image-cloud-amd64
     openssh-server netcat-openbsd apparmor needrestart open-iscsi multipath-tools libvirt-daemon-system
     libvirt-clients qemu-system-x86 qemu-utils

@@ -9,10 +9,10 @@ they failed, so their causes are the ones that we could provoke, and CI's may ha
 |---|---|---|
 | `test_vhost_fuzzer_finds_nothing` ran for over 900 s | Each run began a thread for each descriptor that it closed. Under the sanitizer, in a virtual machine, that took nine tenths of the time | The fuzzer closes them at once. Its seed and its 40,000 runs are the same |
 | `test_a_seek_in_a_crowd_vouches_only_for_a_guest[guest]`, 1 in 40 | Its target opened the file before the peer had released it, and so was rightly refused after the next change | It waits for the release, as its neighbours do |
-| `test_migrations_and_growth_under_compound_faults[all_kinds]`, 1 in 7 | It demands that a copy be compared. An image is copied after 140 writes, one time in two, so a slow run can have none | A user that has compared none copies its image in the last ten seconds, which have no new faults |
-| `test_quick_run_fills_in_the_table[neighbours…]`, 1 in 4 | It asserts no speed, but the load counted what was due beyond 4,096 requests in flight as missed | A quick run sends every request, and each must succeed |
+| `test_migrations_and_growth_under_compound_faults[all_kinds]`, 1 in 7 | It demands that a copy be compared. An image is copied after 140 writes, one time in two, so a slow run can have none | A user that has compared none copies its image in the last ten seconds, which have no new faults. The test still demands that some image got its 140 writes |
+| `test_quick_run_fills_in_the_table[neighbours…]`, 1 in 4 | It asserts no speed, but the load counted what was due beyond 4,096 requests in flight as missed | In a quick run of `silent-path`, where that happened, it sends every request, and each must succeed |
 | `test_from_qualify_to_check`, 1 in 3 | The emulator took over the 120 s that a command is given to move the qualification's 300 MiB | That command has 600 s |
-| `test_an_operator_follows_the_guide`, not provoked | The same qualification took 366 of its 400 s under load, and the story was on its way to far more than its 1,500 s | 900 and 3,000 s |
+| `test_an_operator_follows_the_guide`, not provoked | The same qualification took 366 of its 400 s under load, and the story was on its way to far more than its 1,500 s | The blocks that format have 900 s, and the 1,500 s count from the end of the set-up |
 
 None of those limits stands for a promise. Two faults of the product came to light too: [`qualify`](qualify-blames-a-slow-link.md) and
 [`status`](status-blames-a-slow-lun.md) took slowness for silence.

@@ -37,3 +37,7 @@ The 16 cases in Python that stand for these fixes pass, and each fails with the 
 
 No promise was weakened. Three things that worked are given up, and the documents say so: `cp --force` where there are no hard links,
 `--timeout` as a bound on the whole of `status`, and the name of a sound file whose lease is damaged on a volume of 0.2.
+
+## Since then
+
+By the author of 6cb6ca0: the three that were refused have been changed as their verdicts ask.

@@ -4,6 +4,7 @@ A new kind of fault changes what every seed draws. So each random run names the 
 have suffered. If one is missed, give the run the `kinds` that it drew from, and the new kind a run.
 """
 
+import collections
 import shutil
 import tempfile
 from pathlib import Path
@@ -13,6 +14,7 @@ import pytest
 from history import one_machine
 from history.checks.exports import check_exports
 from history.checks.small_files import DEAD, NAMING, check_open_files
+from history.clients.multi_host import LAST_VISIT_AT
 from history.clients.resumed_guests import WAYS, WAYS_WITH_FILES
 from history.clients.users import BURST_WRITES, burst_times
 from history.faults import array_profiles
@@ -144,6 +146,9 @@ def test_migrations_and_growth_under_compound_faults(run, mix, kinds):
     for what in ("guests migrated", "stale guests resumed", "copies compared", "fences"):
         assert history.tally[what] > 0, what
     assert history.tally["guests migrated without locks"] > 0
+    writes = collections.Counter(write.file for write in history.by_kind["write"])
+    ragged = {write.file for write in history.by_kind["write"] if write.length % 512}
+    assert max(writes[file] for file in ragged) >= LAST_VISIT_AT
     assert {read.target for read in history.by_kind["read"]} >= {"pread", "seek", "copy"}
     assert sum(grow.ok for grow in history.by_kind["grow"]) == settings.growth_gib
 

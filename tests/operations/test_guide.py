@@ -56,7 +56,7 @@ class Guide:
         print(f"---- {time.monotonic() - self.began:.0f} s: {heading}, on {host.name}\n{output}")
         self.not_run.discard(block)
 
-    def follow(self, heading, number=None, on=None, exits=(0,), before=""):
+    def follow(self, heading, number=None, on=None, exits=(0,), before="", **patience):
         """Runs a section's blocks, or one of them, where each says. Returns the last output."""
         section = self.blocks[heading]
         for block in section if number is None else [section[number]]:
@@ -65,7 +65,7 @@ class Guide:
             script = block
             for text, stand_in in STAND_INS.items():
                 script = script.replace(text, stand_in)
-            results = together(lambda host: host.attempt(f"{before}\n{script}"), hosts)
+            results = together(lambda host: host.attempt(f"{before}\n{script}", **patience), hosts)
             for host, done in zip(hosts, results):
                 self.note(heading, block, host, done.stdout)
                 assert done.returncode in exits, f"{block}\n{done.stdout}"
@@ -118,7 +118,8 @@ class Story:
         self.follow("Connect the LUN")
         together(lambda host: host.wait_until("[ $(multipath -ll vms | grep -c 'active ready') = 2 ]"),
                  self.hosts)
-        verdict, _ = together(self.follow, ["Format", "A second volume"])
+        # Each tests its array first, which has taken a busy emulator six minutes.
+        verdict, _ = together(lambda heading: self.follow(heading, seconds=900), ["Format", "A second volume"])
         assert "This LUN is fit for atsfs" in verdict
         self.follow("Mount")
         self.follow("Tell libvirt")
@@ -264,6 +265,7 @@ def story():
 def test_an_operator_follows_the_guide(story):
     try:
         story.set_up()
+        began = time.monotonic()
         story.start_and_migrate()
         story.grow()  # first, since multipathd would turn away a returning path for its size
         story.reboot_with_a_late_path()
@@ -274,3 +276,4 @@ def test_an_operator_follows_the_guide(story):
         together(report, story.hosts)
         raise
     assert story.guide.not_run == set()
+    assert time.monotonic() - began < 1500

@@ -91,7 +91,7 @@ class UnalignedWriter(MultiHostUser):
         if path == self.deleted or len(values) > NO_VISIT_AFTER:
             return True
         is_worn = len(values) > LAST_VISIT_AT
-        deletes = is_worn and self.choices.random() < 0.5 and not self.owes_a_copy()
+        deletes = is_worn and self.choices.random() < 0.5
         last = is_worn or self.owes_a_copy()
         with ByteImage(mount, path, self.choices.choice([0, os.O_DIRECT]), values) as disk:
             io = ByteIo(disk, self.choices, self.settings.pace)
