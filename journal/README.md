@@ -149,6 +149,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with peers' reads, waiting writes and resizes](reviews/changed-tests-readers.md)
 - [The tests that changed with the fixes of fixes](reviews/changed-tests-second-round.md)
 - [The tests that changed last](reviews/changed-tests-last.md)
+- [The tests that changed with appends and QEMU's other bytes](reviews/changed-tests-appends-and-locks.md)
 - [The tests that changed for a noisy machine, and with the operator's tools](reviews/changed-tests-noise-and-tools.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)

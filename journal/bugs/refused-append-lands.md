@@ -15,4 +15,6 @@ record that takes the size back. A crash between the two would leave the append.
 
 **Cost.** Such a write waits for as long as the array is full, and the kernel holds its file's lock meanwhile.
 
-**Attacks.** None yet.
+**Attacks.** The append landed once after a kill, a restart and a hold, and not at all after an eviction or a stop. But a tester broke the fix as it was first made.
+Made again, the append undid a later fsynced write through a file export, in 18 tries of 34. It could not be killed; an `rm` of its file then held up the whole directory on
+that host; and a QEMU whose serial log it was stopped answering. After `unexport --force` it got ENOSPC and landed.

@@ -21,4 +21,5 @@ two of its four seeds failed.
 
 **Cost.** Such an append, or a write past the end of an old inode, may get `EINTR` or `EBUSY` as it would have without the restart.
 
-**Attacks.** A tester broke the first fix, as above. None yet on the second.
+**Attacks.** A tester broke the first fix, as above. On the second, an append that waited for its record landed once and in its place after a kill, after a restart,
+and when held through an eviction, in one run of each. Two appends at once were tried only by the tests above.

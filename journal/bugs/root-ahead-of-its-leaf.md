@@ -15,4 +15,5 @@ If not, the load begins again, and then reads that writer's journal.
 
 **Cost.** One more round trip, in that race only.
 
-**Attacks.** None yet.
+**Attacks.** Only by reading, which found nothing, and by its test, which fails with the programs from before the fix.
+Not tried: a restart or a takeover of the writer between its root and its leaf.

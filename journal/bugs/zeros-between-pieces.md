@@ -15,4 +15,5 @@ fails then, and the kernel truncates the file.
 
 **Cost.** An asynchronous write that grows a file has one MiB under way, as a synchronous one has. Appends through several inodes no longer overlap.
 
-**Attacks.** None yet.
+**Attacks.** Nothing was found. `qemu-img convert` to qcow2, raw and VMDK, and writes of 4 MiB that grew a qcow2 by native AIO and by io_uring, read back right on a peer.
+With 2 ms added to each command those writes took twice as long as before, and the conversions up to a tenth longer, in one run of each.
