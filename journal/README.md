@@ -148,6 +148,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with dead mounts, late keepers and two operators at once](reviews/changed-tests-operators.md)
 - [The tests that changed with peers' reads, waiting writes and resizes](reviews/changed-tests-readers.md)
 - [The tests that changed with the fixes of fixes](reviews/changed-tests-second-round.md)
+- [The tests that changed with moved addresses, clones and the recovery of kernel paths](reviews/changed-tests-kernel-recovery.md)
 - [The tests that changed last](reviews/changed-tests-last.md)
 - [The tests that changed with appends and QEMU's other bytes](reviews/changed-tests-appends-and-locks.md)
 - [The tests that changed for a noisy machine, and with the operator's tools](reviews/changed-tests-noise-and-tools.md)

@@ -18,4 +18,6 @@ key and for one without. With the guard off the host is fenced.
 **Cost.** `add-path` takes up to 20 s if the path does not come up. A copy that has the host's keys is left with one more.
 
 **Attacks.** Before the trial was added, the first case was run again: the host was fenced, rejoined and wrote, and
-nothing reached the clone. None yet since.
+nothing reached the clone. Since then, clones with the host's keys and without were each offered 21 times, under either
+kind of name, on arrays that go by nexus or by name. All were turned away with no fence and no write, and a real portal
+that was added among them carried a failover.

@@ -18,4 +18,8 @@ host's own name is refused, and a seat is not freed by a login at another group.
 **Cost.** A second login where an address has moved, and a name more for the array to admit, if it wants one for each
 session. The old seats stay bound. The group takes four bytes of a binding that were zero.
 
-**Attacks.** None yet.
+**Attacks.** No old write landed in 18 runs with four sessions, either kind of name and arrays that go by port or by
+name, after a kill, a takeover, a reboot or several moves. But a given name needs a further name for every session:
+where the array admits only those that the manual lists, a host whose portal group has a new number no longer mounts,
+even on an array that keeps a key for each nexus. Where it admits only `NAME` the daemon mounts, and commands are
+refused after its unmount.

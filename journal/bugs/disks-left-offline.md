@@ -16,4 +16,6 @@ the LUN is reset first.
 **Cost.** An operator cannot keep a disk out of use by setting it offline. Over Fibre Channel, which was not run, each
 disk that comes back costs a reset.
 
-**Attacks.** None yet.
+**Attacks.** Both disks were set offline with a write held in the fabric or inside the array, with and without a
+takeover. In all four the disks came back, the one with the write only after the kernel had returned it, and a later
+write stood. Fibre Channel was not tried.

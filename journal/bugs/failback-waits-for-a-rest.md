@@ -15,4 +15,4 @@ A last port that stalls and still answers pings ends no rest: that cannot be tol
 
 **Cost.** A path that is still dead has to fail once more before it can be preempted.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again, and the write after the failback took under 0.1 s. Nothing else was tried.

@@ -17,4 +17,5 @@ path, which holds that path's lock. That was not tried.
 
 **Cost.** An upgrade waits until the path is mended or logged out, and on a kernel device until a stall has ended.
 
-**Attacks.** None yet.
+**Attacks.** No false refusal was found under load: with both paths up, one on standby, one cut off past its
+`replacement_timeout`, or one deleted. A restart beside the one that was cut off took 3 s.

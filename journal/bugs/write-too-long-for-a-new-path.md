@@ -15,4 +15,5 @@ it. That rejection is not taken for one of FUA.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** By reading only: a rejected read or zeroing is split as a write is, and a write that was lost is waited out
+before it can be rejected. Its test passes within its old limit.
