@@ -26,7 +26,21 @@ Task<Result<Json>> activity(Daemon* daemon, Json) {
                  {"images", images}};
 }
 
+// A command of its own, for an older daemon would ignore a new field, and name that host.
+Task<Result<Json>> cancel_handoff(Daemon* daemon, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  CO_ASSIGN(const std::string host, field<std::string>(request, "to"));
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->cancel_handoff(FileId::from_inode_number(inode), host));
+  co_return Json::object();
+}
+
 Task<Result<Json>> handoff(Daemon* daemon, Json request) {
+  // As an older program asks for it.
+  if (field<bool>(request, "cancel").value_or(false)) {
+    CO_ASSIGN(const std::string named, field<std::string>(request, "to"));
+    if (!named.empty()) co_return co_await cancel_handoff(daemon, std::move(request));
+  }
   CO_ASSIGN(uint64_t inode, field<uint64_t>(request, "inode"));
   CO_ASSIGN(std::string host, field<std::string>(request, "to"));
   CO_ASSIGN(bool name_only, field<bool>(request, "name_only"));
@@ -34,15 +48,6 @@ Task<Result<Json>> handoff(Daemon* daemon, Json request) {
   const FileId file = FileId::from_inode_number(inode);
   CO_TRY(co_await volume->handoff(file, host,
                                   name_only ? HandoffMode::name_only : HandoffMode::release));
-  co_return Json::object();
-}
-
-// A command of its own, for an older daemon would ignore a new field, and name that host.
-Task<Result<Json>> cancel_handoff(Daemon* daemon, Json request) {
-  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
-  CO_ASSIGN(const std::string host, field<std::string>(request, "to"));
-  const std::shared_ptr<Volume> volume = daemon->volume();
-  CO_TRY(co_await volume->cancel_handoff(FileId::from_inode_number(inode), host));
   co_return Json::object();
 }
 

@@ -470,7 +470,7 @@ Task<Status> Volume::record_drain_verdict(std::string model, bool drains) {
 
 Task<Result<Features>> Volume::switch_on(Features wanted) {
   return atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,
-                          wanted | parts_->session.known_features());
+                          wanted ? wanted : parts_->session.known_features());
 }
 
 Task<Result<Deadlines>> Volume::change_deadlines(Deadlines asked) {

@@ -194,8 +194,8 @@ class Volume {
   // Takes in an enlarged LUN, and returns the bytes gained.
   Task<Result<uint64_t>> grow();
   Task<Status> record_drain_verdict(std::string model, bool drains);  // see drain_verdict.h
-  // Switches on `wanted` and all that this host knows, and returns those that were off. Code::busy
-  // while a host lacks one.
+  // Switches on `wanted`, or with none all that this host knows, and returns those that were off.
+  // Code::busy while a host lacks one.
   Task<Result<Features>> switch_on(Features wanted);
   Deadlines deadlines() const;
   VolumeOutline outline() const;

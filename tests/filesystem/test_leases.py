@@ -2,17 +2,22 @@
 
 import errno
 import fcntl
+import json
 import os
 import re
 import shutil
 import signal
+import socket
+import socketserver
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from imitation import pass_to_a_target
+from lab_host import device_number
 from mounted import (
     QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, doomed, fails_with, opened, pattern,
     run, set_lock,
@@ -239,6 +244,47 @@ def test_the_command_that_gives_a_name_is_not_the_one_that_cancels_it(pair, here
     (here / "image").touch()
     run("strace", "-f", "-s999", "-o", tmp_path / "trace", program("atsfs"), "handoff", here / "image", "--here", "--cancel")
     assert re.findall(r'command\\":\\"(\w*handoff)', (tmp_path / "trace").read_text()) == ["cancel_handoff"]
+
+
+def test_an_older_program_cancels_a_name_by_a_field(pair, here, there):
+    with opened(here / "image") as source, opened(there / "image") as target:
+        os.pwrite(source, b"source", 0)
+        pass_to_a_target(target)
+        name_successor(pair, there / "image")
+        pair.hosts[1].call("handoff", inode=os.fstat(target).st_ino, to="h1", cancel=True, name_only=True)
+        with fails_with(errno.EBUSY):
+            os.pwrite(target, b"target", 0)
+
+
+@pytest.mark.parametrize("version, knows_the_field", [(5, False), (8, True)])
+def test_an_older_daemon_is_sent_that_field_only_if_it_knows_it(make_lab, version, knows_the_field):
+    lab = make_lab(hosts=1)
+    host, handoffs = lab.hosts[0], []
+    (host.mount / "image").touch()
+
+    class OlderDaemon(socketserver.StreamRequestHandler):
+        def handle(self):
+            request = json.loads(self.rfile.readline())
+            if request["command"] == "handoff":
+                handoffs.append((request["to"], request.get("cancel")))
+            if request["command"] in ("state", "handoff"):
+                self.wfile.write(json.dumps({"result": {"host": "h0", "saved_state_version": version}}).encode() + b"\n")
+                return
+            with socket.socket(socket.AF_UNIX) as daemon:
+                daemon.connect(f"{control}.real")
+                daemon.sendall(b'{"command": "newer"}\n')
+                self.wfile.write(daemon.makefile("rb").readline())
+
+    control = f"/run/atsfs/control/{device_number(host.mount)}"
+    os.rename(control, f"{control}.real")
+    with socketserver.UnixStreamServer(control, OlderDaemon) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            done = lab.atsfs("handoff", host.mount / "image", "--here", "--cancel", check=False)
+        finally:
+            server.shutdown()
+            os.rename(f"{control}.real", control)
+    assert (done.returncode, handoffs) == ((0, [("h0", True)]) if knows_the_field else (1, []))
 
 
 def test_a_name_lets_no_copy_overwrite_a_running_guests_disk(pair, here, there):

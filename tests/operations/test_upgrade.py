@@ -129,3 +129,13 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
         guest.verify(hosts[2])
     assert [host.state()["rejoins"] for host in hosts] == [0, 0, 0]
     lab.check()
+
+
+def test_a_newer_daemon_switches_on_only_what_the_program_knows(make_lab, monkeypatch):
+    lab = make_lab(hosts=0, bin_directory=WITH_HOOKS)
+    with monkeypatch.context() as newer:
+        newer.setenv(*next(iter(AS_NEWER.items())))
+        host = lab.add_host()
+    assert "already has every feature" in lab.atsfs("upgrade", host.mount).stdout
+    host.stop()
+    host.start()

@@ -16,6 +16,19 @@ Result<int> forget_lost_guests(const std::string& image) {
   return 0;
 }
 
+// Some daemons that lack the command take it as a field. Still older ones would give the name.
+Result<Json> cancel_name(const std::string& image, Json request) {
+  constexpr uint64_t first_version_with_the_field = 7;
+  request["command"] = "cancel_handoff";
+  const Result<Json> answer = call_daemon(image, request);
+  if (!failed_with(answer, Code::unsupported)) return answer;
+  ASSIGN(const Json state, call_daemon(image, {{"command", "state"}}));
+  if (field<uint64_t>(state, "saved_state_version").value_or(0) < first_version_with_the_field)
+    return answer;
+  request.update({{"command", "handoff"}, {"cancel", true}});
+  return call_daemon(image, request);
+}
+
 Result<int> run(Options options) {
   if (options.forgets) return forget_lost_guests(options.image);
   if (options.here) {
@@ -27,10 +40,11 @@ Result<int> run(Options options) {
   }
   ASSIGN(uint64_t inode, file_at(options.image));
   const bool cancels_one_name = options.cancel && !options.successor.empty();
-  TRY(call_daemon(options.image, {{"command", cancels_one_name ? "cancel_handoff" : "handoff"},
-                                  {"inode", inode},
-                                  {"to", options.successor},
-                                  {"name_only", options.name_only || options.cancel}}));
+  const Json request{{"command", "handoff"},
+                     {"inode", inode},
+                     {"to", options.successor},
+                     {"name_only", options.name_only || options.cancel}};
+  TRY(cancels_one_name ? cancel_name(options.image, request) : call_daemon(options.image, request));
   if (cancels_one_name) {
     say("{} is not kept for {} now.\n", options.image, options.successor);
   } else if (options.cancel) {
