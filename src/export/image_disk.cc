@@ -240,6 +240,8 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   }
   if (record_.fails_requests()) co_return true;
   if (record_.state == serving) {
+    // Rings are marked so only after a claim, and no target is served that finds them so.
+    if (rings.state == RingState::running) co_return true;
     if (!guard("paused_source_notes_running_on")) co_return true;
     const Status noted = co_await notes_.note_running_on(hold_->volume());
     if (!needs_a_new_tenure(noted)) co_return true;

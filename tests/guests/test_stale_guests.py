@@ -338,6 +338,18 @@ def test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_
     assert guest.writes("B", MiB)
 
 
+def test_a_standby_keeps_a_shared_disk_when_the_other_guest_is_started_again(cast):
+    lab = cast.lab(hosts=1)
+    here, = images(lab)
+    active = writing(cast.qemu(blockdev(here, locking="off")))
+    standby = cast.qemu(blockdev(here, locking="off"))
+    assert standby.reads("A", MiB)
+    active.quit()
+    wait_until_free(lab, here)
+    writing(cast.qemu(blockdev(here, locking="off")), "B")
+    assert standby.reads("B", MiB) and standby.writes("C", MiB)
+
+
 def test_a_guest_without_locks_is_not_resumed_over_a_write_on_its_own_host(cast):
     lab = cast.lab()
     here, _ = images(lab, "qcow2")
@@ -710,6 +722,26 @@ def test_a_guest_that_is_resumed_during_its_migration_is_served_at_the_target(ca
     target.wait_for_migration("completed")
     source.process.kill()
     assert verdict(target.export) == "serving"
+
+
+@pytest.mark.parametrize("runs_on", [False, True])
+def test_a_restart_is_no_resume_and_hides_none(cast, runs_on):
+    fleet, source = linux_guest(cast)
+    host, peer = fleet.lab.hosts
+    source.run(WRITE.format("A"))
+    target = fleet.target(peer, VHOST)
+    wait_until(lambda: target.export()["state"] == "connected", "the target to connect", 120)
+    host.kill_daemon().start()
+    source.run(WRITE.format("B"))
+    source.qmp("stop")
+    source.migrate_to(target)
+    if runs_on:
+        host.kill_daemon().start()
+        source.qmp("cont")
+        source.run(WRITE.format("C"))
+    source.kill()
+    target.qmp("cont")
+    assert verdict(target.export) == ("refused" if runs_on else "serving")
 
 
 @pytest.mark.parametrize("commands", [1, 5])
