@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from mounted import MiB, run
+from mounted import NOBODY, MiB, run
 from processes import program, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
@@ -244,6 +244,22 @@ def test_repair_shows_its_plan_and_then_repairs(make_lab, fencing):
     [found] = (host.mount / "lost+found").iterdir()
     with open(found, "rb") as file:
         assert file.read(3 * MiB + 1) == b"x" * 3 * MiB + b"\0"
+
+
+@pytest.mark.parametrize("owner, mode, shelter", [
+    (0, 0o700, "lost+found"), (NOBODY, 0o700, "lost+found+"), (0, 0o777, "lost+found+")])
+def test_a_repair_sets_nothing_aside_where_a_user_could_reach_it(make_lab, owner, mode, shelter):
+    lab = make_lab(hosts=1, size="1G")
+    host = lab.hosts[0]
+    os.close(write_image(host, "a.raw"))
+    (host.mount / "lost+found").mkdir()
+    os.chown(host.mount / "lost+found", owner, owner)
+    os.chmod(host.mount / "lost+found", mode)
+    host.stop()
+    destroy(lab, "inode", "a.raw")
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    host.start()
+    assert [found.parent.name for found in host.mount.glob("*/*-unnamed")] == [shelter]
 
 
 @pytest.mark.compute

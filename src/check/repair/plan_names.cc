@@ -5,6 +5,12 @@
 namespace atsfs::check {
 namespace {
 
+// In any other directory a user could read what is set aside, or put another file in its place.
+bool is_roots_alone(const InodeRecord& inode) {
+  return inode.kind == FileKind::directory && inode.ownership.user == 0 &&
+         (inode.ownership.mode & 0077) == 0;
+}
+
 class NamePlanner {
  public:
   NamePlanner(const Wreck& wreck, Fates& fates, Plan& plan)
@@ -94,8 +100,9 @@ class NamePlanner {
     std::string name(shelter_name);
     for (; names_.contains({root_directory, name}); name += '+') {
       const FileFate& holder = fates_.at(names_.at({root_directory, name}));
-      if (holder.inode->kind == FileKind::directory) return holder.id;
-      if (name.size() == max_name_bytes) return fail(Code::exists, "lost+found is not a directory");
+      if (is_roots_alone(*holder.inode)) return holder.id;
+      if (name.size() == max_name_bytes)
+        return fail(Code::exists, "lost+found is not a directory that is closed to all but root");
     }
     FileIndex index{1};
     while (fates_.contains(index) && !is_nothing_left_of(fates_.at(index))) ++index;
