@@ -236,7 +236,16 @@ Task<Status> Membership::evict(std::string name) {
     if (!was_recalled(advanced)) CO_TRY(advanced);  // another host goes on with it, or a later try
     CO_TRY(co_await wait_until_ended(victim));
   }
-  co_return ok();
+  // A life that began after our first look may have been quicker too, and has inherited the leases.
+  auto has_passed_to_another = [&](Incarnation victim) {
+    const Peer& peer = registry_.peer(victim.slot);
+    return peer.incarnation() == victim && peer.record.state == SlotState::recovered &&
+           peer.record.reason == TakeoverReason::restarted &&
+           std::ranges::count(victims, peer.record.recoverer) == 0;
+  };
+  if (std::ranges::none_of(victims, has_passed_to_another)) co_return ok();
+  co_return fail(Code::not_ready, "{} has just restarted, and keeps its images; evict it again",
+                 name);
 }
 
 Error Membership::registry_full() const {

@@ -22,6 +22,7 @@ namespace {
 // Longer than the stalls that arrays are expected to have.
 constexpr Duration longest_shutdown = 100s;
 constexpr Duration gap_between_attempts = 1s;
+constexpr StoredFdId mount_pin_id{0, 2};  // beside the witness: see saved_state.cc
 
 size_t count_sessions(const OpenOptions& device) {
   return std::max(device.sessions, count_paths(device.url));
@@ -86,6 +87,10 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
       workers_(loop, count_workers(options_), options_.use_of_workers,
                [this](ThreadId worker) { return volume()->can_use(worker); }),
       rejoiner_(loop, with_workers(options_.device, workers_), options_.mount),
+      mount_pins_(
+          [&saved_state, closer = std::make_shared<BackgroundCloser>()](FileDescriptor pin) {
+            saved_state.descriptors().put(mount_pin_id, std::move(pin), closer);
+          }),
       saved_state_(saved_state),
       control_(loop),
       signals_(loop.context(), SIGTERM, SIGINT),
@@ -170,9 +175,9 @@ Task<Status> Daemon::start() {
     CO_TRY(co_await service->start());
     ++started_services_;
   }
+  mount_pins_.note_mounted(options_.mountpoint);
   saved_state_.end_restoring();
   watching_caps_.spawn(cap_watch_.run());
-  mount_pins_.note_mounted(options_.mountpoint);
   keep_trying([this] { return open_control_socket(); });
   trying_.spawn(watch_stopped_guests());
   co_return ok();

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from cast import abort_mount, comes_true, fence, outcome
+from cast import abort_mount, comes_true, create, fence, outcome
 from stuck_notice import export_with_a_stuck_notice
 
 from lab_host import RESTART, Host, device_number
@@ -276,6 +276,41 @@ def test_an_unmount_as_the_keeper_starts_a_daemon_is_not_undone(cast):
     go.touch()
     wait_until(code.exists, "that daemon to mount or end")
     assert not device_number(host.mount)
+
+
+@pytest.mark.parametrize("kind", ["file", "socket"])
+def test_an_exports_guest_keeps_the_mount_busy_between_daemons(cast, kind):
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    umount = lambda: run("umount", "--no-canonicalize", host.mount, check=False, timeout=60).stderr
+    lab.atsfs("export", create(host.mount / "disk"), f"--{kind}", host.directory / "disk")
+    guest = cast.program(host.directory, imports="front_end")
+    guest.do("f = os.open('disk', os.O_RDWR)" if kind == "file" else "disk = FrontEnd('disk')")
+    for _ in range(2):
+        guest.do(SAVE if kind == "file" else "assert disk.connect() and disk.writes(b'A')")
+        host.kill_daemon(RESTART)
+        assert "busy" in umount()
+        host.start()
+    guest.process.kill()
+    wait_until(lambda: umount() == "", "the mount to be free")
+    assert host.wait_for_exit() == 0
+
+
+def test_an_eviction_that_a_restart_overtakes_says_so(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    slot = lab.json("inspect", lab.url, "slot", host.state()["slot"])["records"][0]["sector"]
+    stall = lab.san.fault("stall", host=peer.name, op="compare_and_write", sectors=f"{slot}+1", count=1)
+    evict = subprocess.Popen([peer.program, "evict", peer.mount, host.name], stderr=subprocess.PIPE, text=True)
+    cast.callback(evict.kill)
+    lab.san.wait_until_held()
+    host.kill_daemon(RESTART).start()
+    guest.do(SAVE)
+    lab.san.clear(stall)
+    assert "evict it again" in evict.communicate(timeout=120)[1]
+    lab.atsfs("evict", peer.mount, host.name)
+    cast.holder(peer.mount / "image").do(SAVE)
 
 
 def test_the_unit_waits_for_its_lun_with_a_command_that_0_2_can_run(tmp_path):
