@@ -6,7 +6,7 @@ A false alarm of the histories. Mended. Found by the check of the promises, with
 
 **Cause.** A socket's write waits for space, as promised, until the inspector deletes the filler. Its save then ended a gap in which nothing had been asked.
 
-**Fix.** On a full volume a gap ends with the load, at the latest. A request that is never answered is still a violation.
+**Fix.** On a full volume with sockets a gap ends with the load, at the latest. A request that is never answered is still a violation.
 
 **Test.** That run. CI has none with both options.
 

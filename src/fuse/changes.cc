@@ -12,7 +12,6 @@ constexpr size_t max_interrupted = 256;
 constexpr uint32_t any_thread = 0;
 constexpr uint64_t guests_sector_bytes = 512;
 constexpr Duration patience_with_a_root = 10s, patience_at_a_lock = 10s;
-constexpr Duration rest_after_a_refusal = 200ms;
 constexpr int most_lowerings = 3;
 // The kernel cuts a write into pieces of so many pages, and a vector may use one byte of each.
 const uint64_t least_piece_bytes = max_request_bytes / getpagesize();
@@ -57,32 +56,12 @@ Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, 
   co_return is_trusted;
 }
 
-// The array may refuse the record of a new size, which has been committed and lands later. An
-// append that was told so would be repeated further on. So this waits, as through a stall. QEMU
-// repeats a write in its place, and pauses its guest meanwhile.
-Task<Status> grow(Request request, Opening& opening, uint64_t offset, Buffers from) {
-  Handle& handle = *opening.handle;
-  Status status = co_await handle.write(offset, from);
-  auto has_moved_the_end = [&] {
-    return !handle.is_suspended() && handle.size() >= offset + total_bytes(from);
-  };
-  while (!status && has_moved_the_end() && !opening.is_trusted_as_qemu() &&
-         !request.connection.stopping) {
-    co_await request.filesystem.host.loop().sleep(rest_after_a_refusal);
-    const bool may_be_cut_off = !has_moved_the_end() || opening.file.resizes > 0;
-    if (may_be_cut_off && !handle.is_suspended()) continue;
-    status = co_await handle.write(offset, from);
-    if (status) status = co_await handle.publish();
-  }
-  co_return status;
-}
-
 // The pieces of an asynchronous write come all at once, and one that had overtaken another would
 // show that as zeros. So a write that begins where another will end follows it, and shares its
 // fate.
-Task<Status> grow_in_turn(Request request, Opening& opening, uint64_t offset, Buffers from) {
+Task<Status> grow_in_turn(Filesystem& filesystem, Opening& opening, uint64_t offset, Buffers from) {
   auto& growths = opening.file.growths;
-  const auto growth = std::make_shared<Growth>(request.filesystem.host.loop());
+  const auto growth = std::make_shared<Growth>(filesystem.host.loop());
   const auto entry = growths.emplace(offset + total_bytes(from), growth);
   const auto found = growths.find(offset);
   if (found != growths.end() && found != entry && offset > opening.handle->size()) {
@@ -93,7 +72,7 @@ Task<Status> grow_in_turn(Request request, Opening& opening, uint64_t offset, Bu
     if (earlier->outcome && offset > opening.handle->size())
       growth->outcome = fail(Code::superseded, "this file was truncated in the middle of a write");
   }
-  if (growth->outcome) growth->outcome = co_await grow(request, opening, offset, from);
+  if (growth->outcome) growth->outcome = co_await opening.handle->write(offset, from);
   growths.erase(entry);
   growth->ended.notify_all();
   co_return growth->outcome;
@@ -281,7 +260,7 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   store_in_order(request.note.is_admitted, true);
   const bool grows = end > opening.handle->size();
   const Nodes::Move move = grows ? filesystem.nodes.begin_move(opening.node()) : nullptr;
-  const Status written = co_await (grows ? grow_in_turn(request, opening, offset, from)
+  const Status written = co_await (grows ? grow_in_turn(filesystem, opening, offset, from)
                                          : opening.handle->write(offset, from));
   filesystem.admitted_writes.add(request.buffer);
   note_change(filesystem, opening);

@@ -138,21 +138,6 @@ def test_an_append_that_a_thin_array_refuses_leaves_no_zeros(cast, length):
     assert log.read_bytes() == b"A" * PIECE + b"C" * 10
 
 
-def test_an_append_is_not_refused_once_its_size_is_committed(cast):
-    """The array takes the data, but not the journal's next page."""
-    lab = cast.lab(hosts=1)
-    host = lab.hosts[0]
-    writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
-    table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
-    full = lab.san.fault("no-space", op="write", sectors=f"0+{table}")
-    try:
-        early = outcome(writer, "answer = os.write(f, b'B')", seconds=4)
-    finally:
-        lab.san.clear(full)
-    assert early == "no answer" and writer.answer() == 1
-    assert (host.mount / "log").read_bytes() == b"AB"
-
-
 @pytest.mark.parametrize("grower", ["the writer", "a peer"])
 def test_growth_shows_no_part_of_a_refused_write_and_keeps_a_reservation(cast, grower):
     lab = cast.lab()

@@ -110,3 +110,18 @@ def test_a_slow_reader_is_not_starved_by_a_peer_that_keeps_trimming(cast):
     writer.begin("while True: os.pwrite(f, b'y' * 100, 2 * MiB); os.ftruncate(f, MiB)")
     lab.san.fault("slow", host=peer.name, op="read", delay="10ms")
     expect(outcome(reader, "answer = os.pread(f, 1, 0)") == b"x", "bytes that never change cannot be read")
+
+
+@known_issue("the size is committed when the data is back, and a record that is refused stays queued")
+def test_an_append_that_gets_enospc_does_not_land(cast):
+    """The array takes the data, but not the journal's next page."""
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
+    table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
+    full = lab.san.fault("no-space", op="write", sectors=f"0+{table}")
+    try:
+        assert outcome(writer, "os.write(f, b'B')", seconds=60) == "ENOSPC"
+    finally:
+        lab.san.clear(full)
+    expect((host.mount / "log").read_bytes() == b"A", "a program that repeats its append has it twice")

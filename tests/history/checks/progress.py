@@ -177,7 +177,7 @@ def check_progress(history):
         times = sorted(time for _, time in saved[host])
         history.tally["fsyncs"] += len(times)
         for start, end in itertools.pairwise([settings.begin, *times, settings.end]):
-            if settings.fill:  # a socket's write then waits for space until the inspector makes some
+            if settings.fill and settings.exports:  # a socket's write waits until the inspector makes room
                 end = min(end, max(start, settings.end))
             if history.untroubled_time(host, start, end) > settings.reclaim_deadline:
                 yield Violation("progress", f"{host} saved nothing from {start:.1f} to {end:.1f}")
