@@ -20,7 +20,7 @@ the exclusive lock refuses that.
 `test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock` is expected to fail.
 
 **Cost.** A read and a compare-and-write for each such lock, and a compare-and-write for its unlock: some 13 commands for each image that `qemu-img` opens, and more at a
-restart or a resume. These locks can now get `ENOLCK` at the record's limits. An ordinary program that holds one is not resumed. The saved state has changed.
+restart or a resume. These locks can now get `ENOLCK` at the record's limits. While the array refuses all writes they get `ENOSPC`, so even `qemu-img convert -U` fails. An ordinary program that holds one is not resumed. The saved state has changed.
 
 **Attacks.** QEMU's tools opened one backing file on 48 hosts at once, 384 times with no failure. A guest was migrated 24 times, with 12 restarts, beside such tools on
 every host. `qemu-nbd` outlasted three restarts and resumes. Two further costs were found. While the array refuses every write, as a full thin one may, even
