@@ -19,7 +19,7 @@ before the rename and is held up inside the kernel until the directory has been 
 `test_cp_does_not_replace_a_file_that_comes_while_it_syncs`. Without the fix the file is replaced. In
 `test_cp_spares_a_file_off_the_volume_that_is_opened_just_before_the_rename` it is left with no name.
 
-**Cost.** A few system calls, or three walks through `/proc`. Where there are no hard links, no file is replaced. A copy that is
+**Cost.** A few system calls, or three walks through `/proc`. [Some filesystems](cp-needs-hard-links.md) let no file be replaced. A copy that is
 killed as it ends can leave the old file's second name.
 
 **Attacks.** A writer was refused, as was one with only a mapping. A reader, a copy onto itself and a dangling link were

@@ -17,6 +17,10 @@ bool sync_directory(const fs::path& path) {
   return !directory || fsync(directory.number()) == 0;
 }
 
+bool exchange(const fs::path& one, const fs::path& other) {
+  return renameat2(AT_FDCWD, one.c_str(), AT_FDCWD, other.c_str(), RENAME_EXCHANGE) == 0;
+}
+
 }  // namespace
 
 StagedFile::StagedFile(const fs::path& path)
@@ -53,12 +57,33 @@ bool StagedFile::take_name(bool replace) {
     has_hidden_name_ = link_as(hidden_path_);  // a link cannot replace a name, but a rename can
     if (!has_hidden_name_) return false;
   }
+  if (!exchange_through_.empty()) {
+    return rename(hidden_path_.c_str(), exchange_through_.c_str()) == 0 &&
+           exchange(exchange_through_, path_);
+  }
   auto move = [&](unsigned flags) {
     return renameat2(AT_FDCWD, hidden_path_.c_str(), AT_FDCWD, path_.c_str(), flags) == 0;
   };
   // NFS has no RENAME_NOREPLACE.
   return move(replace ? 0 : RENAME_NOREPLACE) ||
          (errno == EINVAL && link(hidden_path_.c_str(), path_.c_str()) == 0);
+}
+
+bool StagedFile::can_keep_what_it_replaces() const {
+  if (!has_hidden_name_) return true;  // O_TMPFILE comes with links
+  const fs::path one = hidden_path_.native() + "-1", other = hidden_path_.native() + "-2";
+  auto make = [](const fs::path& name) {
+    return bool(FileDescriptor(open(name.c_str(), O_CREAT | O_EXCL | O_WRONLY, 0600)));
+  };
+  const bool can =
+      make(one) && (link(one.c_str(), other.c_str()) == 0 || (make(other) && exchange(one, other)));
+  unlink(one.c_str());
+  unlink(other.c_str());
+  return can;
+}
+
+void StagedFile::keep_replaced_as(const fs::path& spare) {
+  if (link(path_.c_str(), spare.c_str()) != 0) exchange_through_ = spare;
 }
 
 Status StagedFile::commit(bool replace, const std::function<Status()>& last_look) {

@@ -24,6 +24,10 @@ class StagedFile {
   int descriptor() const { return descriptor_.number(); }
   // `last_look` comes after the sync, which may be long, and just before the name is taken.
   Status commit(bool replace, const std::function<Status()>& last_look);
+  // Whether the filesystem can give a file a second name, or else exchange two names.
+  bool can_keep_what_it_replaces() const;
+  // From `last_look`: the file that is replaced gets this name, which the caller then owns.
+  void keep_replaced_as(const std::filesystem::path& spare);
 
  private:
   explicit StagedFile(const std::filesystem::path& path);
@@ -31,6 +35,7 @@ class StagedFile {
   bool take_name(bool replace);
 
   std::filesystem::path path_, hidden_path_;
+  std::filesystem::path exchange_through_;  // if the file that is replaced could not be linked
   FileDescriptor descriptor_;
   bool has_hidden_name_ = false;
 };

@@ -186,7 +186,9 @@ Task<Result<Tag>> survey(Trial& trial, Report& report) {
   trial.format_mark.assign(mark, mark + sector_bytes);
   // A volume with timed fencing has no keys, even while it is in use.
   const auto volume = decode_superblock(std::span(head).first(sector_bytes), Sector{0});
-  if (volume || failed_with(volume, Code::unsupported) ||
+  // A format that is at work has looked for the tag already, and no look shows that it has ended.
+  const auto next = decode_superblock(trial.format_mark, format_mark_address, Features{UINT32_MAX});
+  if (volume || next || failed_with(volume, Code::unsupported) ||
       !mounted_hosts(std::span(head).subspan(any_slot_table * sector_bytes)).empty()) {
     report.occupancy = Occupancy::holds_volume;
   } else if (tag.was_taken() && !trial.options.force) {

@@ -16,9 +16,10 @@ Task<Result<VolumeDescription>> read_superblock(Device& device, Sector address) 
   co_return decode_superblock(bytes, address);
 }
 
+// Of a larger copy, neither size is safe: the grow may have given up, or its space may be in use.
 bool may_stand_in(const VolumeDescription& copy, const VolumeOutline& last) {
-  return last.regions > 0 && copy.geometry.volume_id == last.volume_id &&
-         copy.superblock.features == last.features && copy.geometry.regions >= last.regions;
+  return last ==
+         VolumeOutline{copy.geometry.volume_id, copy.superblock.features, copy.geometry.regions};
 }
 
 }  // namespace
@@ -34,8 +35,6 @@ Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline l
     if (copy && may_stand_in(*copy, last)) {
       volume = std::move(copy);
       volume->is_from_copy = true;
-      // The grow may have given up, and then no peer knows of the rest.
-      volume->geometry.regions = volume->superblock.shape.regions = last.regions;
     } else if (copy) {
       co_return fail(
           Code::damaged,

@@ -29,6 +29,7 @@ struct OldHosts {
   Duration watch{};  // before they count as dead or stalled
   Duration drain{};  // for their last writes, if no key keeps them out
   Extent tables;     // of that volume, if its superblock says
+  Bytes slots;       // as they were judged
 };
 
 Extent tables_of(const Geometry& geometry) {
@@ -136,6 +137,7 @@ Task<Result<OldHosts>> check_overwrite(HostSession& session, const FormatOptions
   if (old && old->geometry.end().value <= session.device().info().sectors) {
     hosts.tables = tables_of(old->geometry);
   }
+  hosts.slots = slots;
   co_return hosts;
 }
 
@@ -160,6 +162,11 @@ Task<Status> require_same_start(HostSession& session, const FirstLook& look) {
   if (!look.first_sector) co_return ok();
   CO_ASSIGN(const Bytes now, co_await read_first_sector(session));
   co_return now == look.first_sector ? ok() : taken_meanwhile();
+}
+
+Task<Status> require_same_slots(HostSession& session, const OldHosts& hosts) {
+  CO_ASSIGN(const Bytes now, co_await read_slots(session));
+  co_return now == hosts.slots ? ok() : taken_meanwhile();
 }
 
 Status explain_no_fencing(const Status& status) {
@@ -311,11 +318,16 @@ Task<Status> refuse_a_trial(HostSession& session) {
   co_return somebody_is_at_work("a qualification");
 }
 
-// Another format may have come and gone since the first look, and cleared its mark.
-Task<Status> set_mark(HostSession& session, FormatMark& mark, const FirstLook& look, bool force) {
+// Another format may have come and gone since the first look, and cleared its mark. And a host may
+// have mounted, above all while we outwaited another format.
+Task<Status> set_mark(HostSession& session, FormatMark& mark, const FirstLook& look,
+                      const OldHosts& hosts, bool has_key, bool force) {
   CO_ASSIGN(const bool is_set, co_await mark.set());
   if (!is_set) co_return taken_meanwhile();
   Status is_free = co_await require_same_start(session, look);
+  if (is_free && (mark.was_anothers() || !has_key)) {
+    is_free = co_await require_same_slots(session, hosts);
+  }
   if (is_free && !force) is_free = co_await refuse_a_trial(session);
   if (!is_free) (void)co_await mark.put_back();
   co_return is_free;
@@ -396,7 +408,7 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   if (options.has_no_rival) {
     CO_TRY(co_await replace_volume(session, own_key, *allowed, false));
   } else {
-    const Status marked = co_await set_mark(session, mark, look, options.force);
+    const Status marked = co_await set_mark(session, mark, look, *allowed, has_key, options.force);
     if (!marked && has_key && !registered) (void)co_await device.release();
     if (!marked && has_key) (void)co_await device.unregister_key();
     CO_TRY(marked);

@@ -10,6 +10,7 @@ from processes import program
 from san import San
 
 MIDDLE = 1 << 20  # of 1 GiB, in sectors
+MARK = 2040
 
 
 def begin(*arguments):
@@ -24,6 +25,41 @@ def test_a_stalled_format_spares_a_volume_with_timed_fencing(tmp_path):
             quick = atsfs("format", san.url, *TIMED)
             san.clear(stall)
         assert "another format has begun" in quick.stderr and slow.returncode == 0
+
+
+@pytest.mark.parametrize("has_a_rival", [False, True])
+def test_a_forced_format_spares_a_host_that_mounts_as_it_sets_its_mark(make_lab, has_a_rival):
+    lab = make_lab(hosts=0, size="1G", format_options=TIMED)
+    command = ["format", lab.url, *TIMED, "--force", "--skip-qualify"]
+
+    def stall_at_the_mark():
+        stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{MARK}+1", where="reply", count=1)
+        process = begin(*command)
+        lab.san.wait_until_held()
+        return process, stall
+
+    if has_a_rival:
+        rival, stall = stall_at_the_mark()
+        rival.kill()
+        rival.wait()
+        lab.san.clear(stall)
+    slow, stall = stall_at_the_mark()
+    host = lab.add_host()
+    (host.mount / "image").write_text("data")
+    lab.san.clear(stall)
+    assert slow.wait() == 1
+    assert "image" in lab.atsfs("ls", lab.url).stdout
+
+
+def test_a_forced_qualify_leaves_alone_a_lun_that_is_being_formatted(tmp_path):
+    with San(tmp_path, size="1G") as san:
+        stall = san.fault("stall", op="write_same", count=1)
+        with begin("format", san.url, *TIMED) as slow:
+            san.wait_until_held()
+            trial = atsfs("qualify", san.url, "--fencing", "timed", "--force")
+            san.clear(stall)
+        assert trial.returncode != 0 and "holds an atsfs volume" in trial.stdout + trial.stderr
+        assert slow.returncode == 0
 
 
 def format_beside_a_stalled_qualify(san, op, sector, *options):

@@ -1,13 +1,16 @@
 """A repair goes by what the whole LUN shows, where the record that would say is lost or wrong."""
 
 import ctypes
+import json
 import os
 import struct
+import subprocess
 
 import pytest
 from test_open_repair_issues import stranger_on
 
 from mounted import MiB
+from processes import wait_until
 
 COPY = 2048
 FEATURES_OFFSET = 46  # docs/format.md
@@ -149,6 +152,31 @@ def test_no_upgrade_hides_that_an_older_atsfs_may_have_met_a_damaged_lease(make_
     assert "the lease of /log is damaged" in lab.atsfs("upgrade", lab.url, check=False).stderr
     lab.atsfs("check", lab.url, "--repair", "--yes")
     lab.atsfs("upgrade", lab.url)
+
+
+def test_ls_counts_no_discard_twice_if_a_file_is_written_again_meanwhile(make_lab):
+    lab = make_lab(hosts=1, size="1G", stale_window="60s")
+    image = lab.hosts[0].mount / "image"
+
+    def root():
+        return lab.json("inspect", lab.url, "root", "/image")["records"][0]
+
+    def is_released():
+        return not lab.json("ls", lab.url)["files"][0]["holder"]
+
+    image.write_bytes(b"v" * 8 * MiB)
+    wait_until(is_released, "the release")
+    with open(image, "wb") as truncated:
+        os.fsync(truncated.fileno())
+        stall = lab.san.fault("stall", op="read", sectors=f"{root()['sector']}+1", count=1)
+        slow = subprocess.Popen([lab.hosts[0].program, "ls", lab.url, "--json"], stdout=subprocess.PIPE)
+        lab.san.wait_until_held()
+    wait_until(is_released, "the release")
+    image.write_bytes(b"w")
+    wait_until(is_released, "the release")
+    lab.san.clear(stall)
+    file, = json.loads(slow.communicate()[0])["files"]
+    assert file["allocated_bytes"] <= MiB
 
 
 def test_ls_and_status_tell_of_a_lost_leaf(make_lab):

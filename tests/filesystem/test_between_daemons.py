@@ -130,15 +130,16 @@ def test_a_crash_with_timed_fencing_outlasts_a_damaged_first_sector(cast):
     assert outlives_a_restart(host.kill_daemon(), guest)
 
 
-def test_a_restart_outlasts_a_damaged_first_sector_just_after_a_peers_grow(cast):
+def test_no_restart_forgets_a_peers_grow(cast):
     lab = cast.lab(hosts=2, stale_window="60s", mount_options=["--restart-wait", "60s"])
     host, peer = lab.hosts
-    guest = cast.holder(host.mount / "image").do(SAVE)
     host.kill_daemon()
     lab.san.grow("32G")
     lab.atsfs("grow", peer.mount)
     damage_first_sector(lab)
-    assert outlives_a_restart(host, guest)
+    host.start(wait=False)
+    wait_until(lambda: not host.is_running() or "uses its copy" in host.log_tail(20), "it to end or go on")
+    assert not host.is_running() and "its copy is intact" in host.log_tail(1)
 
 
 def test_a_restart_is_refused_if_the_copy_may_not_stand_in(cast):
@@ -158,7 +159,6 @@ def test_a_restart_is_refused_if_the_copy_may_not_stand_in(cast):
 def test_no_restart_believes_a_copy_that_a_grow_has_left_ahead(cast):
     lab = cast.lab(hosts=1)
     host, = lab.hosts
-    blocks = os.statvfs(host.mount).f_blocks
     lab.san.grow("32G")
     stall = lab.san.fault("stall", op="compare_and_write", sectors="0+1")
     grow = subprocess.Popen([host.program, "grow", host.mount], stderr=subprocess.DEVNULL)
@@ -169,7 +169,7 @@ def test_no_restart_believes_a_copy_that_a_grow_has_left_ahead(cast):
     damage_first_sector(lab)
     lab.san.fault("drop", host=host.name)
     lab.san.clear(stall)
-    assert os.statvfs(host.start().mount).f_blocks == blocks
+    assert host.start(wait=False).wait_for_exit() == 1 and "its copy is intact" in host.log_tail(1)
 
 
 def test_a_mount_with_neither_daemon_nor_keeper_gives_errors(cast):

@@ -103,6 +103,19 @@ def test_open_files_outlive_both_daemon_and_keeper(cast):
     expect(outcome(guest, SAVE) is None, "the guest got an error")
 
 
+@known_issue("the copy stands in only if it has the size that the last daemon knew")
+def test_a_restart_outlasts_a_damaged_first_sector_just_after_a_peers_grow(cast):
+    lab = cast.lab(hosts=2, stale_window="60s", mount_options=["--restart-wait", "60s"])
+    host, peer = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    host.kill_daemon()
+    lab.san.grow("32G")
+    lab.atsfs("grow", peer.mount)
+    with open(lab.san.directory / "lun/000", "r+b") as lun:
+        lun.write(b"Z" * 512)
+    expect(outlives_a_restart(host, guest, seconds=5), "no daemon can start")
+
+
 @known_issue("the copy stands in only if it has the features that the last daemon knew")
 def test_a_crash_outlasts_a_damaged_first_sector_just_after_an_upgrade(cast):
     lab = cast.lab(hosts=0, mount_options=["--restart-wait", "1s"])

@@ -19,6 +19,8 @@ from mounted import (
 )
 from qemu_io import QemuIo
 
+NO_LINKS = ["-e", "inject=link:error=EPERM"]  # for strace
+
 
 def test_import_copy_and_export_are_sparse(pair, here, there, tmp_path):
     with opened(tmp_path / "original") as file:
@@ -113,12 +115,13 @@ def test_cp_does_not_replace_a_file_off_the_volume_that_is_open_for_writing(tmp_
     assert old.read_text() == "new"
 
 
-def test_cp_spares_a_file_off_the_volume_that_is_opened_just_before_the_rename(tmp_path):
+@pytest.mark.parametrize("links", [[], NO_LINKS], ids=["links", "no links"])
+def test_cp_spares_a_file_off_the_volume_that_is_opened_just_before_the_rename(tmp_path, links):
     new, old, trace = (tmp_path / name for name in ("new", "old", "trace"))
     new.write_text("new")
     old.write_text("old")
     # The second link is the copy's, and comes between the last look and the rename.
-    stopping = ["strace", "-o", trace, "-e", "trace=linkat", "-e", "inject=linkat:signal=STOP:when=1"]
+    stopping = ["strace", "-o", trace, "-e", "trace=link,linkat", "-e", "inject=linkat:signal=STOP:when=1", *links]
     copy = [program("atsfs"), "cp", "--force", new, old]
     with subprocess.Popen([*stopping, *copy], start_new_session=True, stderr=subprocess.PIPE, text=True) as copier:
         try:
@@ -134,6 +137,25 @@ def test_cp_spares_a_file_off_the_volume_that_is_opened_just_before_the_rename(t
     assert copier.returncode == 1 and kept.name in complaint and kept.read_text() == "its"
     run(*copy)
     assert list(tmp_path.glob("atsfs-replaced-*")) == [kept]
+
+
+def test_cp_with_no_hard_links_exchanges_names_or_refuses_before_it_copies(tmp_path):
+    new, old, trace = (tmp_path / name for name in ("new", "old", "trace"))
+    new.write_text("new")
+
+    def copy(*faults):
+        old.write_text("old")
+        command = ["strace", "-o", trace, *faults, program("atsfs"), "cp", "--force", new, old]
+        complaint = subprocess.run(command, stderr=subprocess.PIPE, text=True).stderr
+        assert sorted(os.listdir(tmp_path)) == ["new", "old", "trace"]
+        return old.read_text(), complaint
+
+    copy("-e", "trace=openat")
+    position = trace.read_text().partition("O_TMPFILE")[0].count("openat(")
+    like_fat = [*NO_LINKS, "-e", f"inject=openat:error=EOPNOTSUPP:when={position}"]
+    assert copy(*like_fat) == ("new", "")
+    content, complaint = copy(*like_fat, "-e", "inject=renameat2:error=EINVAL")
+    assert content == "old" and "allows neither" in complaint and '"new", 3' not in trace.read_text()
 
 
 @pytest.mark.parametrize("did_exist", [True, False])

@@ -86,6 +86,18 @@ FileView view_of(FileIndex index, const Catalog& catalog, const Registry& regist
   return file;
 }
 
+// The journals were read earlier. If the page has since passed to a later tenure or a later file,
+// this drops `records`, which would be counted twice.
+Task<Result<Root>> read_present_root(const Reader& reader, FileId file, bool has_root,
+                                     Records& records) {
+  CO_ASSIGN(const auto root, co_await read_root(reader, file, has_root, records));
+  if (records.empty() || root.mirror == Mirror::lost) co_return root;
+  const bool is_gone = has_root && root.version == 0;
+  if (!is_gone && root.page.applied_tenure <= records.back().record.file_tenure) co_return root;
+  records = {};
+  co_return co_await read_root(reader, file, has_root, records);
+}
+
 // By the address of each one's first copy.
 using LostLeaves = std::set<Sector>;
 
@@ -110,8 +122,9 @@ Task<Status> confirm_lost_leaves(const Reader& reader,
   for (const auto& [file, before] : suspects) {
     const CatalogEntry& entry = catalog.at(file->id.index);
     if (!entry.is_linked() || catalog.id_of(file->id.index) != file->id) continue;
-    const Records records = journals.of_file(file->id.index, entry.lease);
-    CO_ASSIGN(const auto root, co_await read_root(reader, file->id, entry.has_root(), records));
+    Records records = journals.of_file(file->id.index, entry.lease);
+    CO_ASSIGN(const auto root,
+              co_await read_present_root(reader, file->id, entry.has_root(), records));
     CO_ASSIGN(const LostLeaves now, co_await find_lost_leaves(reader, root, records));
     for (Sector leaf : now) file->is_damaged |= before.contains(leaf);
   }
@@ -121,7 +134,7 @@ Task<Status> confirm_lost_leaves(const Reader& reader,
 Task<Status> add_map(const Reader& reader, bool has_root, Records records, FileView& file,
                      std::map<FileView*, LostLeaves>& suspects) {
   if (file.kind == FileKind::directory) co_return ok();
-  CO_ASSIGN(const auto root, co_await read_root(reader, file.id, has_root, records));
+  CO_ASSIGN(const auto root, co_await read_present_root(reader, file.id, has_root, records));
   CO_ASSIGN(const LostLeaves lost, co_await find_lost_leaves(reader, root, records));
   if (!lost.empty()) suspects[&file] = lost;
   file.is_damaged |= root.mirror == Mirror::lost;

@@ -170,11 +170,9 @@ Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& pat
     }
     if (is_guarded) return ok();
     if (is_open_for_writing(held.number())) return fail(being_written(path));
-    has_spare_name = link(path.c_str(), spare.c_str()) == 0;
-    if (has_spare_name) return ok();
-    return fail_with_errno(Code::io,
-                           "remove {} first: to replace it safely takes a hard link, which failed",
-                           path.string());
+    copy.keep_replaced_as(spare);
+    has_spare_name = true;
+    return ok();
   };
   const Status committed = copy.commit(true, last_look);
   if (!has_spare_name) return committed;
@@ -200,6 +198,14 @@ Result<int> run(const Options& options) {
   TRY(keep_writers_out(from, options.from));
   ASSIGN(fs::path to, choose_destination(options));
   ASSIGN(auto copy, StagedFile::create(to, status.st_mode & 0777));
+  std::error_code ignored;
+  if (fs::exists(to, ignored) && !is_on_atsfs(copy->descriptor()) &&
+      !copy->can_keep_what_it_replaces()) {
+    return fail(Code::unsupported,
+                "remove {} first: to replace it safely takes a hard link or an exchange of names, "
+                "and its filesystem allows neither",
+                to.string());
+  }
   TRY(copy_consistently(from, copy->descriptor(), options));
   FileDescriptor replaced;
   if (options.force) {
@@ -207,7 +213,6 @@ Result<int> run(const Options& options) {
     TRY(inherit_caps(to, copy->descriptor()));
     if (replaced) TRY(inherit_ownership(replaced.number(), copy->descriptor(), to));
   }
-  std::error_code ignored;
   const bool is_dangling = options.force && fs::is_symlink(to, ignored);
   TRY(replaced ? replace(replaced, *copy, to) : copy->commit(is_dangling, [] { return ok(); }));
   return 0;
