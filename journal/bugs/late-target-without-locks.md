@@ -34,4 +34,7 @@ shows that a resize, a pause and a reset are not taken for going on.
 A second target that was already waiting is then refused too, as with locks, and on that image a new name never again undoes a cancellation.
 
 **Attacks.** A cancelled attempt, a second one with two restarts of either daemon, then a restart, a fence and a resume
-before the target's first write, and a further migration. In all eight cases the rightful guest kept its disk. None yet on the seek.
+before the target's first write, and a further migration. In all eight cases the rightful guest kept its disk.
+No query, resize, block job, internal snapshot or reset was taken for the seek, in eight kinds of disk. But it was missed after a resize that had
+failed, and while its host was fenced, and the left-over target then wrote. And one save to a file, by an earlier guest of the image, cost a target
+its disk after the switchover, if its name was cancelled and given again.

@@ -36,4 +36,5 @@ cannot tell an ISO from a backing image. A first write waits for those locks, an
 **Attacks.** Linked clones with a shared ISO on three hosts outlasted a restart, a resume, a host's death, four migrations
 and a restore. But a target with `-drive` locked its own disk if a backup was reading it as it started, and its source's
 first write then failed ([fixed](target-locks-its-source-out.md)). And another host can no longer delete or replace an ISO that such a guest has open.
-None yet on the lock at a first write.
+The lock at a first write held when the write came at once, and for an overlay that QEMU had formatted with `auto-read-only`. But a peer could
+write the base after `blockdev-snapshot-sync`, whose overlay takes locks, and after `blockdev-create` without that option, which is the first change.

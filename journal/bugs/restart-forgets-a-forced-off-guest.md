@@ -17,4 +17,5 @@ rejoin, and the test after it. All fail on the programs of 6366beb.
 **Cost.** An empty file for each such guest. While it lives, `atsfs status` is critical, `atsfs can-migrate` refuses that image on its
 host, and after a takeover its other disks are not resumed.
 
-**Attacks.** None yet.
+**Attacks.** A guest that was forced off as it ran was refused, also after a new export and a restart. But one that was forced off after it had
+migrated away, and was then continued and migrated again, overwrote a newer disk, as it did before this fix. With its export left in place it was refused.

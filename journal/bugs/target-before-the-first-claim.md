@@ -19,4 +19,5 @@ target had connected as early. Both fail on the programs of 6366beb.
 **Cost.** A field in an export's record. A QEMU that is started with `-S` is refused if its image is written or resized before `cont`,
 as it was already if the image had a holder. So is a guest that first ran and wrote during its migration, and has no driver at the switchover.
 
-**Attacks.** None yet.
+**Attacks.** A QEMU that was started with `-S` was served after a change of mode, owner, times, attributes and name, a copy, an open by `qemu-io`, a write
+just before it connected, and the takeover of the last writer. It was refused after a resize, and also after `fallocate --keep-size`, which changes no byte.
