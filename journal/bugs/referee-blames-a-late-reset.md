@@ -13,4 +13,5 @@ No order of those steps avoids that, since a read cannot be part of a reset. The
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The old referee does call the scenario broken, and all 18 mutations of P9 still break it. The 300 ms cover the resetter's 200 pauses of 1 ms.
+See [the review](../reviews/changed-tests-claims-and-releases.md).

@@ -14,4 +14,5 @@ life, and not one for each slot, so it blamed the peer.
 
 **Cost.** A read and a CAW for each heartbeat of such a restart.
 
-**Attacks.** None yet.
+**Attacks.** On real processes with every slot taken, each of a restart's two claims of a lease was delayed by 8 s, with a stale window of 3 s. Nobody was taken over, and the open file went on.
+Before the fix, the second delay fenced the host. Nothing was found.

@@ -15,4 +15,6 @@ older rules still decide then.
 **Cost.** One more write of the journal in the close or handoff of a file whose map has changed in the last second or two. If the array refuses that write, the release waits
 as it does for a failed checkpoint.
 
-**Attacks.** None yet.
+**Attacks.** Journals with releases were replayed by a peer, by a restart and by a repair, of c8361e0, 6366beb and this version, with the lease intact and destroyed. All 18 cases kept every write, and `check` found them consistent.
+Two new losses of availability were found. While another file's checkpoints fail and the journal is full, a sound image cannot be released. And a release that a thin array refuses stays queued, so that
+the close of another image, which was only overwritten, fails too, until the array has room. In both cases a peer used to have the image at once.

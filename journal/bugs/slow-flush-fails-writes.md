@@ -12,4 +12,4 @@ Broken: P8. Fixed. Found by the review of c8361e0, and shown by a tester.
 
 **Cost.** Such a write waits for a stuck flush as for any command.
 
-**Attacks.** None yet.
+**Attacks.** Writes outwait a stall of 90 s, also if a checkpoint fails once at its end. If one fails just before the stall, a write still got `EAGAIN` after 75 s, since the retry that waits counts as failing.

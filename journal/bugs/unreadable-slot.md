@@ -13,4 +13,5 @@ that says who may replay, and a plain write to mend it could undo a takeover tha
 
 **Cost.** If the array mends the sector after the stale window, the guests have had errors and must be resumed. They used to go on, unless a peer was quicker.
 
-**Attacks.** None yet.
+**Attacks.** No host fences itself while the array fails everything or every CAW, is full, or is not ready. No write was lost, and the slot was taken over once it could be read.
+But the host rejoins while its old slot is still unreadable, and so cannot rule out a rollback: `atsfs resume` refused its guests for good. Before the fix they went on. One bad 4 KiB sector fenced two hosts at once.
