@@ -209,12 +209,14 @@ Task<> Daemon::try_until_done(std::function<Status()> attempt) {
 bool Daemon::announce_stopped_guests() {
   std::vector<FileId> files;
   std::set<Process> guests;
-  std::map<FileId, Tenure> unleased;
+  std::map<FileId, GuestsHold> stalest;
   for (const StoppedDisk& disk : stopped_disks()) {
     if (!disk.is_guests) continue;
     files.push_back(disk.file);
     guests.insert(disk.process);
-    if (disk.unleased_since) unleased.emplace(disk.file, *disk.unleased_since);
+    if (!disk.hold) continue;
+    GuestsHold& hold = stalest.try_emplace(disk.file, *disk.hold).first->second;
+    hold = std::min(hold, *disk.hold);
   }
   if (mount_) list_stopped_guests(*mount_, guests);
   std::erase_if(volume()->stranded_guests(), [this](const Token& token) {
@@ -222,7 +224,7 @@ bool Daemon::announce_stopped_guests() {
   });
   for (const Token& token : volume()->stranded_guests()) files.push_back(token.file);
   const bool is_announced = volume()->announce_stopped_guests(files);
-  volume()->tend_stranded_guests(std::move(unleased));
+  volume()->tend_stranded_guests(std::move(stalest));
   return !is_announced || !files.empty();
 }
 

@@ -82,8 +82,11 @@ class ExportService final : public Service {
         if (is_served_again(guest, file)) {
           forced_off_.remove(guest, file);
         } else if (guard("forced_off_guest_is_stopped")) {
-          stopped.push_back(
-              {.process = guest, .file = file, .is_suspended = false, .attach = refuse});
+          stopped.push_back({.process = guest,
+                             .file = file,
+                             .is_suspended = false,
+                             .hold = forced_off_.hold_on(guest, file),
+                             .attach = refuse});
         }
       }
     }
@@ -133,8 +136,11 @@ class ExportService final : public Service {
     const ExportRecord& record = ended.disk()->record();
     if (!(record.is_connected() || record.token) || !is_alive(record.guest)) return;
     (void)unexported_.add(record.guest, record.options.file, 0, {});  // only root unexports
-    if (record.state == DiskState::serving || (record.is_connected() && record.fails_requests()))
+    if (record.state == DiskState::serving || (record.is_connected() && record.fails_requests())) {
       (void)forced_off_.add(record.guest, record.options.file, 0, {});
+      if (const auto hold = ended.disk()->guests_hold())
+        forced_off_.note_hold(record.guest, record.options.file, hold);
+    }
   }
 
   // A failure erases its record: one that sat out an incarnation could never be trusted again.

@@ -400,12 +400,17 @@ bool ImageDisk::holds_requests() const {
 
 bool ImageDisk::may_resume_writing() const { return may_be_resumed() && !is_read_only(); }
 
+std::optional<GuestsHold> ImageDisk::guests_hold() const {
+  return record_.token && !record_.token->has_handed_over ? hold_of(*record_.token) : std::nullopt;
+}
+
 void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
   look_around();
   if (!record_.is_connected() || !record_.fails_requests() || leaving_) return;
   disks.push_back({.process = record_.guest,
                    .file = record_.options.file,
                    .is_suspended = is_suspended(),
+                   .hold = guests_hold(),
                    .attach = [this](const std::shared_ptr<Volume>&) { return attach(); }});
   if (is_suspended()) disks.back().conclude = std::bind_front(&ImageDisk::conclude, this);
 }

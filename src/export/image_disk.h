@@ -40,6 +40,7 @@ class ImageDisk final : public Disk {
   bool holds_requests() const;
   bool may_resume_writing() const;
   bool is_open_for_writing() const { return hold_ && !is_read_only(); }
+  std::optional<GuestsHold> guests_hold() const;
   void list_if_stopped(std::vector<StoppedDisk>& disks);
   // Lets the image go. No request may be running.
   Task<> close();

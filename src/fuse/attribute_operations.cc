@@ -166,6 +166,11 @@ Task<Status> get_xattr(Request request, fuse_ino_t, std::string name, size_t roo
     const LocalWriters writers = request.filesystem.files.writers_of(request.file());
     co_return reply_xattr_bytes(request, {char(writers)}, room);
   }
+  if (name == lost_guests_xattr) {
+    auto volume = co_await request.volume();
+    CO_ASSIGN(const std::string host, co_await volume->host_of_lost_guest(request.file()));
+    co_return reply_xattr_bytes(request, host, room);
+  }
   if (!is_storable(name)) co_return request.reply_errno(ENODATA);
   auto volume = co_await request.volume();
   if (name.starts_with("user."))

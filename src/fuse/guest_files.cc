@@ -22,7 +22,10 @@ GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
     uint64_t inode = 0;
     char dash = 0;
     if (name >> guest.id >> dash >> guest.birth >> dash >> inode) {
-      files_[guest].insert(FileId::from_inode_number(inode));
+      const FileId file = FileId::from_inode_number(inode);
+      files_[guest].insert(file);
+      std::istringstream text(records_.load(record));
+      if (GuestsHold hold; text >> hold.known.value >> hold.is_writer) holds_[{guest, file}] = hold;
     }
   }
   forget_ended_guests(files_.size());
@@ -55,11 +58,27 @@ Status GuestFiles::add(Process guest, FileId file, uint32_t user, OpeningId open
   files.insert(file);
   origins_[{guest, file}] = {user, opening};
   ++entries_by_user_[user];
-  if (const Status saved = records_.save(name_of(guest, file), ""); !saved) {
+  save(guest, file, "");
+  return ok();
+}
+
+void GuestFiles::save(Process guest, FileId file, std::string_view text) {
+  if (const Status saved = records_.save(name_of(guest, file), text); !saved) {
     spdlog::error("the next daemon will not know process {} for a guest: {}", guest.id,
                   saved.error().message);
   }
-  return ok();
+}
+
+void GuestFiles::note_hold(Process guest, FileId file, std::optional<GuestsHold> hold) {
+  if (!has(guest, file) || hold == hold_on(guest, file)) return;
+  holds_.erase({guest, file});
+  if (hold) holds_[{guest, file}] = *hold;
+  save(guest, file, hold ? fmt::format("{} {:d}", hold->known.value, hold->is_writer) : "");
+}
+
+std::optional<GuestsHold> GuestFiles::hold_on(Process guest, FileId file) const {
+  const auto found = holds_.find({guest, file});
+  return found == holds_.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::optional<OpeningId> GuestFiles::opening_of(Process guest, FileId file) const {
@@ -69,6 +88,7 @@ std::optional<OpeningId> GuestFiles::opening_of(Process guest, FileId file) cons
 
 void GuestFiles::erase(Process guest, FileId file) {
   records_.erase(name_of(guest, file));
+  holds_.erase({guest, file});
   const auto origin = origins_.extract({guest, file});
   if (origin && --entries_by_user_.at(origin.mapped().user) == 0)
     entries_by_user_.erase(origin.mapped().user);

@@ -379,13 +379,8 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
       (wait && quota.is_used_up(lock.user, Kind::lock))) {
     co_return request.reply_errno(ENOLCK);
   }
-  // It may be under another name, or have been given the descriptor.
   if (lock.is_qemus() && lock.range == qemu_reads) {
-    const Process process = process_of(lock.process);
-    Program program = opening.program();
-    if (process != opening.handle->token().process)
-      program = co_await request.identify_caller(O_RDWR);
-    CO_TRY(filesystem.files.assign(opening, process, program, lock.user, true));
+    CO_TRY(co_await request.assign_to_locker(opening, process_of(lock.process)));
     lock.showing = showing_of(filesystem, opening, lock);
   }
   if (lock.is_qemus() && runs_a_guest(opening.program()))

@@ -169,6 +169,18 @@ void OpenFiles::keep(Opening& opening) {
   kept_.put(Shelf::openings, opening.id().value,
             SavedOpening{save(opening.handle->token()), opening.marks});
   update_shared(opening, opening.shared);
+  if (!opening.handle->is_suspended()) keep_hold(opening.file, opening.handle->token());
+}
+
+void OpenFiles::keep_hold(const OpenFile& file, const Token& guests, const Opening* except) {
+  if (!guest_files_.has(guests.process, guests.file)) return;
+  std::optional<GuestsHold> latest;
+  for (const Opening& opening : file.openings) {
+    if (&opening == except || opening.closing) continue;
+    const Token& token = opening.handle->token();
+    if (token.process == guests.process) latest = std::max(latest, hold_of(token));
+  }
+  guest_files_.note_hold(guests.process, guests.file, latest);
 }
 
 void OpenFiles::note_seek(Opening& opening, uint64_t end) {
@@ -215,6 +227,7 @@ Task<Status> OpenFiles::close(Opening& opening) {
   if (is_guests(opening) && !is_stopped && !find_latest(process, handle.id(), &opening)) {
     guest_files_.remove(process, handle.id());
   }
+  if (!is_stopped) keep_hold(opening.file, handle.token(), &opening);
   return drop(opening);
 }
 
@@ -364,13 +377,10 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
         if (resumed) resumed->file.changed.notify_all();
       };
       const Token& token = opening.handle->token();
-      std::optional<Tenure> unleased_since;
-      if (token.is_open_for_writing && !token.needs_writer() && !token.has_given_it_up())
-        unleased_since = std::max({token.seen, token.rival.tenure, token.opened_during});
       disks.push_back({.process = token.process,
                        .file = id,
                        .is_guests = is_guests(opening),
-                       .unleased_since = unleased_since,
+                       .hold = hold_of(token),
                        .attach = attach,
                        .lock_again = [&opening] { return lock_again(opening); },
                        .settle = std::bind_front(settle, opening.node()),
@@ -383,7 +393,11 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
   for (const auto& [guest, files] : guest_files_.of_living_guests()) {
     for (FileId file : files) {
       if (shares_a_live_opening(guest, file) || find_latest(guest, file)) continue;
-      disks.push_back({.process = guest, .file = file, .is_suspended = false, .attach = refuse});
+      disks.push_back({.process = guest,
+                       .file = file,
+                       .is_suspended = false,
+                       .hold = guest_files_.hold_on(guest, file),
+                       .attach = refuse});
     }
   }
 }

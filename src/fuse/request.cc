@@ -70,6 +70,21 @@ Task<> answer_failure(Request request, Task<Status> operation, std::string name,
   if (!status) request.reply_error(status.error(), name);
 }
 
+// A QEMU may have any name, but not without its option.
+Task<bool> is_a_target(Request request, const Handle& handle, Program program) {
+  if (program != Program::other) co_return program == Program::incoming_guest;
+  if (!handle.has_stranded_guests()) co_return false;  // then it is no matter
+  co_return co_await request.filesystem.programs.says_it_is_incoming(pid_t(request.header.pid),
+                                                                     request.header.uid);
+}
+
+Status check_may_write(const Token& token) {
+  if (!token.may_only_read) return ok();
+  return fail(Code::superseded,
+              "this QEMU may have a guest that lost the image in a takeover. Once that has "
+              "ended, run 'atsfs handoff IMAGE --forget-lost-guests', and start it again");
+}
+
 }  // namespace
 
 Task<std::shared_ptr<Volume>> Request::volume() const {
@@ -122,26 +137,44 @@ Task<Program> Request::identify_caller(int flags) const {
 // What a guest cannot read is its log, and no disk.
 Task<Status> Request::assign_to_caller(Opening& opening, Program program, int flags) const {
   const Process caller = process_of(pid_t(header.pid));
-  const bool is_guests_disk =
-      (flags & O_ACCMODE) != O_WRONLY &&
-      (is_part_of_qemu(program) || is_qemu(caller) || filesystem.host.is_exported_to(caller));
+  const bool is_incoming = co_await is_a_target(*this, *opening.handle, program);
+  const bool is_guests_disk = (flags & O_ACCMODE) != O_WRONLY &&
+                              (is_part_of_qemu(program) || is_incoming || is_qemu(caller) ||
+                               filesystem.host.is_exported_to(caller));
   const bool is_reopened = filesystem.files.is_known_to(caller, opening.handle->id());
-  const bool may_be_a_target =
-      program == Program::incoming_guest || (program == Program::unknown && is_guests_disk);
+  const bool may_be_a_target = is_incoming || (program == Program::unknown && is_guests_disk);
   const bool is_for_writing = (flags & O_ACCMODE) == O_RDWR;
   Status assigned = filesystem.files.assign(opening, caller, program, user(), is_guests_disk);
-  if (assigned && may_be_a_target && !is_reopened)
-    assigned = co_await opening.handle->check_source(is_for_writing);
-  if (assigned && is_for_writing && opening.handle->token().may_only_read) {
-    assigned = fail(Code::superseded,
-                    "this QEMU may have a guest that lost the image in a takeover. Once that has "
-                    "ended, run 'atsfs handoff IMAGE --forget-lost-guests', and start it again");
+  if (assigned && may_be_a_target && !is_reopened) {
+    const bool is_held = opening.handle->is_held_for(Access::exclusive);
+    assigned = co_await opening.handle->check_source(is_for_writing, is_held);
   }
+  if (assigned && is_for_writing) assigned = check_may_write(opening.handle->token());
   if (assigned) assigned = co_await lock_for_guest(opening, is_for_writing);
   if (assigned && is_guests_disk)
     assigned = co_await filesystem.files.note_backing_files(opening, is_for_writing);
   if (!assigned) (void)co_await filesystem.files.close(opening);
   co_return assigned;
+}
+
+// It may be under another name, or have been given the descriptor. A target that is refused stays
+// unknown, and so is checked again if it tries again.
+Task<Status> Request::assign_to_locker(Opening& opening, Process locker) const {
+  Handle& handle = *opening.handle;
+  Program program = opening.program();
+  if (locker != handle.token().process) program = co_await identify_caller(O_RDWR);
+  const bool is_for_writing = handle.token().is_open_for_writing;
+  const bool is_unchecked = (program == Program::other || program == Program::incoming_guest) &&
+                            !filesystem.files.is_known_to(locker, handle.id());
+  if (is_unchecked && !handle.is_suspended()) {
+    co_await filesystem.size_refresher.refresh(handle.id());  // and so the lease, since the open
+    const bool is_incoming = co_await is_a_target(*this, handle, program);
+    // A target locks only once its source has let go.
+    const bool was_held = handle.token().opened_during != Tenure{};
+    if (is_incoming) CO_TRY(co_await handle.check_source(is_for_writing, was_held));
+  }
+  CO_TRY(filesystem.files.assign(opening, locker, program, user(), true));
+  co_return is_for_writing ? check_may_write(handle.token()) : ok();
 }
 
 Task<Result<bool>> Request::is_done(Volume& volume) const {

@@ -86,6 +86,8 @@ class Request {
   Task<Program> identify_caller(int flags) const;
   // For an opening that the kernel is to have. If that fails, the opening has been closed.
   Task<Status> assign_to_caller(Opening& opening, Program program, int flags) const;
+  // At a lock of QEMU's first byte, which may be the first sign of a guest.
+  Task<Status> assign_to_locker(Opening& opening, Process locker) const;
   uint32_t user() const { return fuse_req_ctx(raw)->uid; }
   Caller caller() const;  // only until the answer
   // Whether an earlier daemon has made the change that this asks for. If not, it may be made now.

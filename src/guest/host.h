@@ -48,10 +48,9 @@ Task<Status> check_welcome(Volume& volume, Handle& handle, std::shared_ptr<ByteL
 struct StoppedDisk {
   Process process;
   FileId file;
-  bool is_guests = true;     // else an ordinary program has it open, or it is a guest's log
-  bool is_suspended = true;  // else it only stands in the way of its guest's other disks
-  // For a disk that its guest may write, but had no lease on: the last hold that it knows of.
-  std::optional<Tenure> unleased_since;
+  bool is_guests = true;           // else an ordinary program has it open, or it is a guest's log
+  bool is_suspended = true;        // else it only stands in the way of its guest's other disks
+  std::optional<GuestsHold> hold;  // if its guest may write it
   // Readies it for a resume in `volume`, without waiting.
   std::function<Result<Handle*>(std::shared_ptr<Volume> volume)> attach;
   std::function<Task<Status>()> lock_again;  // the resume's last step; may be empty

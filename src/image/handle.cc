@@ -12,8 +12,6 @@ constexpr int quick_view_attempts = 64, view_attempts_in_a_hurry = 3;
 constexpr Duration pause_between_views = 10ms;
 // Short, since no signal ends a read.
 constexpr Duration wait_for_a_lasting_view = 10s;
-// Long enough for a host to count its guests again, and to say so.
-constexpr Duration wait_for_a_guests_end = 5s, look_for_a_guests_end = 200ms;
 
 Error view_keeps_changing() {
   return {Code::io, "another host keeps freeing this file's blocks; try again"};
@@ -258,12 +256,11 @@ bool Handle::has_stranded_guests() const {
 }
 
 // While that guest's host is away, the one that was started in its place must be free to migrate.
-Task<Status> Handle::check_source(bool is_for_writing) {
+Task<Status> Handle::check_source(bool is_for_writing, bool is_held) {
   const bool is_named =
       image_->lease_holder().basis().successor == image_->context().session.self();
   CO_ASSIGN(const auto stale, co_await look_for_stale_guest(image_));
   if (!stale || !guard("stranded_guest_gets_no_target")) co_return ok();
-  const bool is_held = is_held_for(Access::exclusive);
   if (is_held && !stale->is_mounted) co_return ok();
   if (!is_for_writing && !is_held && !is_named) {
     user_->amend([](Token& next) { next.may_only_read = true; });

@@ -102,7 +102,8 @@ class Handle {
   // Just after the open of a guest that waits for a migration. Code::superseded if such a one may
   // be its source. A file that it may only ever read, as beneath an overlay, is left to it for
   // that.
-  Task<Status> check_source(bool is_for_writing);
+  // `is_held` is whether a live host held it for writing at the open.
+  Task<Status> check_source(bool is_for_writing, bool is_held);
   // Just after an open: some host has a lease of that kind, and has not ended.
   bool is_held_for(Access access) const;
   bool is_being_handed_here() const;  // likewise: a handoff names this host

@@ -70,7 +70,7 @@ class LeaseHolder {
   void note_stranded_guest() { lease_.note_stranded_guest(); }
   Task<Status> note_running_on();
   Task<Status> forget_stranded_guests();
-  Task<Status> list_stranded_guest(Tenure known);
+  Task<Status> list_stranded_guest(GuestsHold guest);
   Task<Status> strike_off_ended_guests();  // if the lease is held
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();

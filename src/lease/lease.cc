@@ -402,18 +402,26 @@ Task<Status> Lease::note_sharing() {
 }
 
 Task<Status> Lease::forget_stranded_guests() {
-  co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_) || !next.has_stranded_guests()) return Decision::leave;
+  CO_TRY(co_await context_.registry.refresh());
+  CO_TRY(co_await load_with_its_hosts(Purpose::read));
+  const Incarnation writer = claim_->writer;
+  const bool has_ended = writer && context_.registry.has_ended(writer);
+  co_return co_await claim_.update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_)) return Decision::leave;
+    const bool is_yet_to_be_listed = has_ended && next.writer == writer && !next.background &&
+                                     session_.has(Feature::stale_guests);
+    if (!is_yet_to_be_listed && !next.has_stranded_guests()) return Decision::leave;
+    if (is_yet_to_be_listed) abandon(next);
     next.stranded = {};
     return Decision::write;
   });
 }
 
-Task<Status> Lease::list_stranded_guest(Tenure known) {
+Task<Status> Lease::list_stranded_guest(GuestsHold guest) {
   co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
     if (!is_generation(next, file_)) return Decision::leave;
     const auto before = next.stranded;
-    strand_guest(next, {host_tag(), known});
+    strand_guest(next, host_tag(), guest);
     return next.stranded == before ? Decision::leave : Decision::write;
   });
 }

@@ -4,6 +4,7 @@
 
 #include "lease/context.h"
 #include "lease/file_records.h"
+#include "lease/guests_hold.h"
 #include "lease/lease_rules.h"
 
 namespace atsfs {
@@ -66,8 +67,8 @@ class Lease {
   // Needs no lease. A guest that waits for a resume is refused, as after a reader lease.
   Task<Status> note_sharing();
   Task<Status> forget_stranded_guests();  // needs no lease
-  // Nor does this. For a guest here that had none, and knows of no hold after `known`.
-  Task<Status> list_stranded_guest(Tenure known);
+  // Nor does this. For a stopped guest here.
+  Task<Status> list_stranded_guest(GuestsHold guest);
   // By our copies of the record and the slots.
   bool lists_an_ended_guest() const;
   Task<Status> strike_off_ended_guests();

@@ -27,7 +27,24 @@ void strand_guest(LeaseRecord& lease) {
 void strand_guest(LeaseRecord& lease, Hold hold) {
   // A host's earliest guest is its stalest.
   if (std::ranges::count(lease.stranded, hold.host, &Hold::host) > 0) return;
-  *std::ranges::min_element(lease.stranded, {}, &Hold::tenure) = hold;
+  *std::ranges::min_element(lease.stranded, {}, [](Hold listed) {
+    return std::pair(listed != Hold{}, listed.tenure);
+  }) = hold;
+}
+
+void strand_guest(LeaseRecord& lease, HostTag host, GuestsHold guest) {
+  const bool has_gone_back =
+      guest.known > lease.tenure ||
+      (guest.is_writer && lease.last_holder != host && lease.last_held_in <= guest.known);
+  if (has_gone_back) return strand_guest(lease, {host, {}});
+  const bool was_the_last =
+      guest.is_writer && lease.last_holder == host && lease.earlier_hold.tenure <= guest.known;
+  strand_guest(lease, {host, was_the_last ? lease.last_held_in : guest.known});
+}
+
+void abandon(LeaseRecord& lease) {
+  lease.background = lease.is_abandoned = true;
+  lease.is_locked = false;
 }
 
 bool says_it_has_no_stopped_guest(HostTag host, const Registry& registry,
@@ -44,8 +61,7 @@ bool forget_ended_writer(LeaseRecord& lease, const Registry& registry, const Geo
       !says_it_has_no_stopped_guest(lease.last_holder, registry, geometry)) {
     return false;
   }
-  lease.background = lease.is_abandoned = true;
-  lease.is_locked = false;
+  abandon(lease);
   return true;
 }
 
@@ -54,6 +70,16 @@ void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& regist
   for (Hold& hold : lease.stranded) {
     if (hold != Hold{} && !ask_slots(hold.host, file, registry, geometry)) hold = {};
   }
+}
+
+std::optional<StrandedGuest> find_lost_guest(LeaseRecord lease, FileId file,
+                                             const Registry& registry, const Geometry& geometry) {
+  if (lease.writer && !lease.background && registry.has_ended(lease.writer)) strand_guest(lease);
+  for (const Hold& hold : lease.stranded) {
+    if (hold == Hold{}) continue;
+    if (const auto guest = ask_slots(hold.host, file, registry, geometry)) return guest;
+  }
+  return std::nullopt;
 }
 
 std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file,

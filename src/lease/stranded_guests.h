@@ -7,14 +7,20 @@
 // - It is struck off only on its own word, or the operator's, or for want of room. Any claim does
 //   that, and so do a holder and a sweep, since that word is lost when its host goes away again.
 // - A host that lists itself has already said in its slot that it has such a guest.
+// - Each life does so for every stopped guest, since a repair, a rollback or the time before the
+//   feature may have left it off.
 #pragma once
 
 #include <optional>
 
 #include "cluster/registry.h"
 #include "layout/file.h"
+#include "lease/guests_hold.h"
 
 namespace atsfs {
+
+// Long enough for a host to count its guests again, and to say so.
+constexpr Duration wait_for_a_guests_end = 5s, look_for_a_guests_end = 200ms;
 
 struct StrandedGuest {
   HostTag host;
@@ -26,13 +32,19 @@ constexpr uint32_t bit_of_file(FileId file) { return 1u << file.index.value % 32
 
 void strand_guest(LeaseRecord& lease);  // the last holder's
 void strand_guest(LeaseRecord& lease, Hold hold);
+void strand_guest(LeaseRecord& lease, HostTag host, GuestsHold guest);
 bool says_it_has_no_stopped_guest(HostTag host, const Registry& registry, const Geometry& geometry);
-// For these three, the slots must have been read after the record.
-// The next claim would list an ended writer. If its host has no stopped guest, this leaves the
-// lease as a tidier would that had replaced it and ended. True if it has.
+// Leaves the lease as a tidier would that had replaced its writer and ended.
+void abandon(LeaseRecord& lease);
+// For the rest, the slots must have been read after the record.
+// The next claim would list an ended writer. If its host has no stopped guest, this abandons the
+// lease. True if it has.
 bool forget_ended_writer(LeaseRecord& lease, const Registry& registry, const Geometry& geometry);
 void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& registry,
                          const Geometry& geometry);
+// Any that may live, whether it is listed yet or not.
+std::optional<StrandedGuest> find_lost_guest(LeaseRecord lease, FileId file,
+                                             const Registry& registry, const Geometry& geometry);
 // One whose image another has held since. Of several, one whose host is mounted.
 std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file,
                                               const Registry& registry, const Geometry& geometry);

@@ -47,7 +47,7 @@ Program guest_started_by(const char* command_line) {
   return count == 0 && words > 0 ? Program::guest : Program::unknown;
 }
 
-Program look_at(const char* executable, const char* command_line) {
+Program program_of(const char* executable, const char* command_line) {
   char path[PATH_MAX];
   const ssize_t length = readlink(executable, path, sizeof path);
   if (length <= 0) return Program::unknown;
@@ -76,31 +76,41 @@ Task<Program> Programs::identify(Process process, pid_t thread, uid_t user) {
   if (const auto known = others_.find(process); known != others_.end() && known->second == name)
     co_return Program::other;
 
-  const Instant deadline = runtime_.now() + patience;
-  while (!has_room_for(user)) {
-    if (runtime_.now() >= deadline) co_return Program::unknown;
-    co_await runtime_.sleep(5ms);
-  }
-  const std::shared_ptr<Look> look = looks_.emplace_back(std::make_shared<Look>(user));
-  std::thread([look, executable = fmt::format("/proc/{}/exe", thread),
-               command_line = fmt::format("/proc/{}/cmdline", thread)] {
-    isolate_this_thread();
-    look->answer =
-        call_in_a_child([&] { return int(look_at(executable.c_str(), command_line.c_str())); });
-  }).detach();
-  for (Duration rest = 200us; !look->has_ended(); rest = std::min<Duration>(2 * rest, 5ms)) {
-    if (runtime_.now() >= deadline) co_return Program::unknown;
-    co_await runtime_.sleep(rest);
-  }
-  if (look->answer > int(Program::incoming_guest)) co_return Program::unknown;  // it was killed
-
-  const auto program = Program(look->answer.load());
+  const Program program = co_await look_at(thread, user, Evidence::executable);
   // A script of such a name may go on to exec the real one.
   if (program == Program::other && !is_qemu(process)) {
     if (others_.size() == max_others) others_.clear();
     others_[process] = name;
   }
   co_return program;
+}
+
+Task<bool> Programs::says_it_is_incoming(pid_t thread, uid_t user) {
+  co_return co_await look_at(thread, user, Evidence::command_line_alone) == Program::incoming_guest;
+}
+
+Task<Program> Programs::look_at(pid_t thread, uid_t user, Evidence evidence) {
+  const Instant deadline = runtime_.now() + patience;
+  while (!has_room_for(user)) {
+    if (runtime_.now() >= deadline) co_return Program::unknown;
+    co_await runtime_.sleep(5ms);
+  }
+  const std::shared_ptr<Look> look = looks_.emplace_back(std::make_shared<Look>(user));
+  std::thread([look, evidence, executable = fmt::format("/proc/{}/exe", thread),
+               command_line = fmt::format("/proc/{}/cmdline", thread)] {
+    isolate_this_thread();
+    look->answer = call_in_a_child([&] {
+      return int(evidence == Evidence::executable
+                     ? program_of(executable.c_str(), command_line.c_str())
+                     : guest_started_by(command_line.c_str()));
+    });
+  }).detach();
+  for (Duration rest = 200us; !look->has_ended(); rest = std::min<Duration>(2 * rest, 5ms)) {
+    if (runtime_.now() >= deadline) co_return Program::unknown;
+    co_await runtime_.sleep(rest);
+  }
+  if (look->answer > int(Program::incoming_guest)) co_return Program::unknown;  // it was killed
+  co_return Program(look->answer.load());
 }
 
 }  // namespace atsfs

@@ -19,10 +19,15 @@ class Programs {
 
   // `thread` is one of that process's, and must not exec or end meanwhile.
   Task<Program> identify(Process process, pid_t thread, uid_t user);
+  // Whether it has -incoming, whatever its executable. That is a sign, and no proof.
+  Task<bool> says_it_is_incoming(pid_t thread, uid_t user);
 
  private:
   struct Look;
 
+  enum class Evidence { executable, command_line_alone };
+
+  Task<Program> look_at(pid_t thread, uid_t user, Evidence evidence);
   bool has_room_for(uid_t user);
 
   Runtime& runtime_;

@@ -54,7 +54,7 @@ struct Volume::Parts {
   }
   Task<> watch_superblock(std::function<void(VolumeOutline)> save_outline);
   Task<Status> give_everything_back();
-  Task<> tend_stranded_guests(std::map<FileId, Tenure> unleased);
+  Task<> tend_stranded_guests(std::map<FileId, GuestsHold> stopped);
 
   HostSession session;
   Membership membership;
@@ -414,22 +414,22 @@ bool Volume::announce_stopped_guests(std::span<const FileId> files) {
 
 std::vector<Token>& Volume::stranded_guests() { return parts_->context.stranded; }
 
-Task<> Volume::Parts::tend_stranded_guests(std::map<FileId, Tenure> unleased) {
-  for (const auto& [file, known] : unleased) {
+Task<> Volume::Parts::tend_stranded_guests(std::map<FileId, GuestsHold> stopped) {
+  for (const auto& [file, guest] : stopped) {
     if (listed_as_stranded.contains(file) || file.index.value >= context.geometry().files) continue;
     if (context.closing) break;
     const std::shared_ptr<Image> image = images.get(file);
-    const Status listed = co_await image->lease_holder().list_stranded_guest(known);
+    const Status listed = co_await image->lease_holder().list_stranded_guest(guest);
     if (listed) listed_as_stranded.insert(file);
   }
   (void)co_await images.strike_off_ended_guests();
   is_tending = false;
 }
 
-void Volume::tend_stranded_guests(std::map<FileId, Tenure> unleased) {
+void Volume::tend_stranded_guests(std::map<FileId, GuestsHold> stopped) {
   if (is_fenced() || parts_->context.closing || !parts_->session.has(Feature::stale_guests)) return;
   if (!std::exchange(parts_->is_tending, true))
-    parts_->session.background().spawn(parts_->tend_stranded_guests(std::move(unleased)));
+    parts_->session.background().spawn(parts_->tend_stranded_guests(std::move(stopped)));
 }
 
 void Volume::hurry() { parts_->context.is_hurried = true; }
@@ -437,6 +437,21 @@ void Volume::hurry() { parts_->context.is_hurried = true; }
 Task<Status> Volume::forget_stranded_guests(FileId file) {
   const std::shared_ptr<Image> image = parts_->images.get(file);
   co_return co_await image->lease_holder().forget_stranded_guests();
+}
+
+Task<Result<std::string>> Volume::host_of_lost_guest(FileId file) {
+  ImageContext& context = parts_->context;
+  if (!context.session.has(Feature::stale_guests)) co_return "";
+  CO_ASSIGN(const FileRecords records, co_await read_file(context.session, file));
+  if (!records.lease.writer && !records.lease.has_stranded_guests()) co_return "";
+  for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
+    CO_TRY(co_await context.registry.refresh());
+    const auto lost = find_lost_guest(records.lease, file, context.registry, context.geometry());
+    if (!lost) co_return "";
+    if (!lost->is_mounted || context.has_passed(deadline))
+      co_return name_of(context.registry, context.geometry(), lost->host);
+    CO_TRY(co_await context.session.sleep(look_for_a_guests_end));
+  }
 }
 
 Task<Result<std::string>> Volume::writer_of(FileId file) {

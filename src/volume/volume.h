@@ -19,6 +19,7 @@
 #include "device/device.h"
 #include "image/handle.h"
 #include "layout/superblock.h"
+#include "lease/guests_hold.h"
 #include "volume/inherited_file.h"
 
 namespace atsfs {
@@ -178,9 +179,11 @@ class Volume {
   bool announce_stopped_guests(std::span<const FileId> files);
   // The guests that this life has itself taken a file from. The caller drops those that have ended.
   std::vector<Token>& stranded_guests();
-  // In the background: lists this host in the leases of the `unleased` files, each with the last
-  // hold that its guest knows of, and strikes off the ended guests in those that it holds.
-  void tend_stranded_guests(std::map<FileId, Tenure> unleased = {});
+  // In the background: lists this host in the leases of its `stopped` guests, and strikes off the
+  // ended guests in those that it holds.
+  void tend_stranded_guests(std::map<FileId, GuestsHold> stopped = {});
+  // The name of a host on which a guest that has lost the file may live, or nothing.
+  Task<Result<std::string>> host_of_lost_guest(FileId file);
   Task<Status> forget_stranded_guests(FileId file);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);

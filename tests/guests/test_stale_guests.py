@@ -1,7 +1,10 @@
 """A guest whose memory is older than its disk is kept off it, and a rightful one in a like place is not."""
 
+import os
 import shutil
+import sys
 import time
+from pathlib import Path
 
 import pytest
 from bare_qemu import blockdev, drive, vhost
@@ -9,7 +12,10 @@ from cast import NAMED_QEMU, comes_true, create, fence, name_successor, peek
 from lab_host import RESTART
 from machines import VHOST
 from mounted import MiB, run
-from processes import wait_until
+from processes import ROOT, wait_until
+
+sys.path.append(str(ROOT / "tests/san"))
+from raw_initiator import REGISTER, Initiator  # noqa: E402
 
 WRITE = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock conv=fsync"
 with_and_without_locks = pytest.mark.parametrize("locking", ["on", "off"])
@@ -135,8 +141,8 @@ def test_while_a_guests_host_is_away_only_a_holder_can_migrate(cast, locking, en
     assert cast.target(blockdev(there, locking=locking)).status() == "inmigrate"
 
 
-def lease_of_the_image(lab):
-    (lease,) = lab.json("inspect", lab.url, "lease", "/disk")["records"]
+def lease_of_the_image(lab, name="/disk"):
+    (lease,) = lab.json("inspect", lab.url, "lease", name)["records"]
     return lease["fields"]
 
 
@@ -216,6 +222,167 @@ def test_nor_can_a_guest_that_had_only_read_its_disk(cast):
     assert cast.target(blockdev(there, locking="off")).status() == "ended"
     stale.kill()
     assert cast.target(blockdev(there, locking="off")).status() == "inmigrate"
+
+
+def assert_is_refused_until_it_ends(cast, lab, stale, path):
+    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
+    assert cast.target(blockdev(path)).status() == "ended"
+    stale.kill()
+    wait_until(lambda: cast.target(blockdev(path)).status() == "inmigrate", "a target to start", 120)
+
+
+def test_a_repair_of_its_lease_does_not_forget_a_stale_guest(cast):
+    lab = cast.lab(size="1G", stale_window="6s")
+    (host, peer), (here, there) = lab.hosts, images(lab)
+    stale = writing(cast.qemu(blockdev(here)))
+    host.stop()
+    peer.stop()
+    sector = lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["sector"]
+    stranger = Initiator(lab.url, "stranger")
+    stranger.reserve_out(REGISTER, action_key=1)
+    stranger.write(sector, bytes(512), fua=True)
+    stranger.reserve_out(REGISTER, key=1)
+    stranger.close()
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    peer.start()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    host.start()
+    assert_is_refused_until_it_ends(cast, lab, stale, there)
+
+
+@pytest.mark.parametrize("holds", ["lost", "kept"])
+def test_nor_does_a_rollback(cast, holds):
+    def copy(source, to):
+        lab.stop_hosts()
+        lab.san.stop()
+        shutil.rmtree(to, ignore_errors=True)
+        run("cp", "-a", "--sparse=always", source, to)
+        lab.san.start()
+        peer.start()
+
+    lab = cast.lab(size="1G")
+    (host, peer), (here, there) = lab.hosts, images(lab)
+    lun, snapshot = lab.san.directory / "lun", lab.directory / "snapshot"
+    copy(lun, snapshot)
+    host.start()
+    for _ in range(3 * (holds == "lost")):
+        writing(cast.qemu(blockdev(there))).quit()
+    stale = writing(cast.qemu(blockdev(here)))
+    copy(snapshot, lun)
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    host.start()
+    assert_is_refused_until_it_ends(cast, lab, stale, there)
+
+
+@pytest.mark.parametrize("way", [blockdev, drive])
+def test_a_host_lists_itself_for_no_disk_that_its_guest_gave_up_or_only_read(cast, way):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    left_over = writing(cast.qemu(way(here)))
+    guest = cast.target(way(there))
+    assert left_over.migrates_to(guest)
+    wait_until(lambda: guest.status() == "running", "the target to run", 120)
+    reader = cast.holder(here, "os.O_RDONLY", name=NAMED_QEMU)
+    other = writing(cast.qemu(blockdev(create(here.with_name("other")))))
+    lab.hosts[0].stop()
+    lab.atsfs("handoff", there.with_name("other"), "--forget-lost-guests")
+    lab.hosts[0].start()
+    assert len(stopped_guests(lab.hosts[0])) == len([left_over, reader, other])
+    wait_until(lambda: lease_of_the_image(lab, "/other")["stranded"], "the host to list itself", 60)
+    assert not is_listed_as_stranded(lab)
+    migrated(cast, lab, writing(guest, "B"), way(third), third)
+
+
+def test_a_stopped_guest_can_be_migrated_if_nobody_has_held_its_image(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    writing(cast.qemu(blockdev(there))).quit()
+    guest = writing(cast.qemu(blockdev(here)), "B")
+    fence(lab, lab.hosts[0])
+    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
+    target = cast.target(blockdev(there))
+    assert guest.migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    assert target.reads("B", MiB) and target.writes("C", MiB)
+
+
+@pytest.mark.parametrize("host_is", ["back", "away"])
+def test_an_image_is_not_replaced_while_a_guest_that_lost_it_may_live(cast, host_is):
+    def restore():
+        return lab.atsfs("cp", "--force", backup, there, check=False)
+
+    lab = cast.lab()
+    (host, peer), (here, there) = lab.hosts, images(lab)
+    backup = create(lab.directory / "backup", size=2 * MiB)
+    stale = writing(cast.qemu(blockdev(here)))
+    if host_is == "back":
+        fence(lab, host)
+    else:
+        host.kill()
+        lab.atsfs("evict", peer.mount, host.name)
+    assert "may still live on h0" in restore().stderr
+    assert peek(there, MiB) == b"A"
+
+    stale.kill()
+    if host_is == "away":
+        lab.atsfs("handoff", there, "--forget-lost-guests")
+    wait_until(lambda: restore().returncode == 0, "the restore", 60)
+    assert peek(there, MiB) == b"\0"
+
+
+@pytest.fixture(params=["a passed descriptor", "another name", "another name, -drive"])
+def disguised_target(request, cast, tmp_path, monkeypatch):
+    """Starts a target whose open of that image does not come from QEMU's executable."""
+    qemu, wrapper = shutil.which("qemu-system-x86_64"), tmp_path / "qemu-system-x86_64"
+
+    def start(path):
+        if request.param == "a passed descriptor":
+            disk, renamed = blockdev("/dev/fdset/1"), qemu
+            line = f'exec 30<>{path}; exec {qemu} -add-fd fd=30,set=1'
+        else:
+            disk, renamed = (drive if "drive" in request.param else blockdev)(path), tmp_path / "emulator"
+            modules = next(Path("/usr/lib").glob("*-linux-gnu/qemu"))
+            line = f"QEMU_MODULE_DIR={modules} exec -a {qemu} {renamed} -L /usr/share/qemu -L /usr/share/seabios"
+        if not Path(renamed).exists():
+            shutil.copy(qemu, renamed)
+        # The manager's own name and arguments must not give it away.
+        wrapper.write_text(f"""#!/bin/bash\nWORDS="$*" exec bash -c '{line} $WORDS'\n""")
+        wrapper.chmod(0o755)
+        with monkeypatch.context() as patch:
+            patch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+            return cast.target(disk)
+
+    return start
+
+
+@pytest.mark.parametrize("host_is", ["back", "away"])
+def test_a_disguised_target_is_no_way_out_for_a_stale_guest(cast, disguised_target, host_is):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    stale = writing(cast.qemu(blockdev(here)))
+    if host_is == "back":
+        fence(lab, lab.hosts[0])
+    else:
+        lab.hosts[0].stop()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    wait_until_free(lab, there)
+    target = disguised_target(third)
+    if target.status() == "inmigrate" and stale.migrates_to(target):
+        target.qmp("cont")
+        assert target.status() != "running"
+    assert "guest" in lab.hosts[2].log_text() and peek(third, MiB) == b"B"
+
+
+def test_but_its_successor_migrates_to_one_while_its_host_is_away(cast, disguised_target):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    writing(cast.qemu(blockdev(here)))
+    lab.hosts[0].stop()
+    guest = writing(cast.qemu(blockdev(there)), "B")
+    target = disguised_target(third)
+    assert guest.migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    assert target.reads("B", MiB) and target.writes("C", MiB)
 
 
 def test_a_target_does_not_lock_its_own_disk_although_a_backup_reads_it(cast):
