@@ -205,6 +205,19 @@ Task<> Daemon::try_until_done(std::function<Status()> attempt) {
   }
 }
 
+bool Daemon::may_have_forgotten_a_guest() {
+  const bool is_first = !unaccounted_;
+  if (is_first) unaccounted_ = saved_state_.census();
+  std::erase_if(*unaccounted_,
+                [](Process process) { return !is_alive(process) || !is_qemu(process); });
+  if (is_first && !unaccounted_->empty()) {
+    spdlog::warn(
+        "the run directory was an older copy, so this host counts as having stopped guests until "
+        "every QEMU from before that has ended");
+  }
+  return !unaccounted_->empty();
+}
+
 // To other hosts, and to this machine's other volumes. False if there is no more to say.
 bool Daemon::announce_stopped_guests() {
   std::vector<FileId> files;
@@ -223,7 +236,8 @@ bool Daemon::announce_stopped_guests() {
     return !is_alive(token.process) || is_exported_to(token.process);
   });
   for (const Token& token : volume()->stranded_guests()) files.push_back(token.file);
-  const bool is_announced = volume()->announce_stopped_guests(files);
+  const bool is_announced =
+      !may_have_forgotten_a_guest() && volume()->announce_stopped_guests(files);
   volume()->tend_stranded_guests(std::move(stalest));
   return !is_announced || !files.empty();
 }

@@ -74,6 +74,7 @@ class Daemon final : public Host {
   Task<Status> start();
   Status open_control_socket();
   Task<> try_until_done(std::function<Status()> attempt);
+  bool may_have_forgotten_a_guest();
   bool announce_stopped_guests();
   Task<> watch_stopped_guests();
   Task<Status> stay_joined();
@@ -92,7 +93,8 @@ class Daemon final : public Host {
   ControlServer control_;
   std::vector<std::unique_ptr<Service>> services_;
   size_t started_services_ = 0;
-  std::optional<MountEntry> mount_;  // once the control socket is open
+  std::optional<MountEntry> mount_;                  // once the control socket is open
+  std::optional<std::vector<Process>> unaccounted_;  // the QEMUs of SavedState::census()
   asio::signal_set signals_;
   int signals_seen_ = 0;
   bool stopping_ = false;

@@ -238,6 +238,10 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   if (has_lost_its_export && guard("unexported_guest_is_remembered")) {
     refuse({Code::superseded, "this guest's last export was ended under it"});
   }
+  if (!has_run_here && rings.state != RingState::unused &&
+      is_among(host_.saved_state().census(), record_.guest)) {
+    refuse({Code::superseded, "the run directory is an older copy, and does not know this guest"});
+  }
   if (record_.fails_requests()) co_return true;
   if (record_.state == serving) {
     // Rings are marked so only after a claim, and no target is served that finds them so.

@@ -36,7 +36,8 @@ void MappedMemory::wipe_unless_latest(const std::filesystem::path& path) {
   const uint64_t seen = *witnesses_.kept;
   const bool is_stale = changes() - seen > 1 && guard("older_run_directory_is_not_used");
   if (!is_stale) return tell_witnesses(changes());
-  if (changes() != 0) {
+  was_an_older_copy_ = changes() != 0;
+  if (was_an_older_copy_) {
     spdlog::warn("{} may be an older copy, so no guest goes on", path.native());
   }
   tell_witnesses(seen + 2);  // beyond every copy, even the latest

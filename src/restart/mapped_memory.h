@@ -31,6 +31,7 @@ class MappedMemory final : public LastingMemory {
 
   std::span<uint8_t> bytes() override { return mapping_.subspan(header_bytes); }
   void note_change() override;
+  bool was_an_older_copy() const { return was_an_older_copy_; }
 
  private:
   static constexpr uint64_t header_bytes = 4096;
@@ -44,6 +45,7 @@ class MappedMemory final : public LastingMemory {
   FileDescriptor file_;
   std::span<uint8_t> mapping_;
   Witnesses witnesses_;
+  bool was_an_older_copy_ = false;
 };
 
 }  // namespace atsfs

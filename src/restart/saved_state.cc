@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
+#include <sstream>
+
 #include "base/hooks.h"
 #include "restart/memory_file.h"
 
@@ -14,6 +16,7 @@ namespace fs = std::filesystem;
 // In the run directory. Up to version 9 this file also held writes that no flush had covered.
 constexpr const char* restart_record_file = "unflushed";
 const char* directory_of(RecordKind kind) {
+  if (kind == RecordKind::census) return "census";
   if (kind == RecordKind::lives) return "lives";
   if (kind == RecordKind::unexported_guests) return "unexported";
   if (kind == RecordKind::forced_off_guests) return "forced-off";
@@ -63,7 +66,22 @@ Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::
   ASSIGN(MappedMemory::Witnesses witnesses, find_witnesses(lock, state->descriptors_));
   ASSIGN(state->restart_record_,
          MappedMemory::open(run_directory / restart_record_file, std::move(witnesses)));
+  state->load_or_take_census();
   return state;
+}
+
+void SavedState::load_or_take_census() {
+  const RecordFiles kept = records(RecordKind::census);
+  if (!restart_record_->was_an_older_copy()) {
+    std::istringstream text(kept.load("latest"));
+    for (Process process; text >> process.id >> process.birth;) census_.push_back(process);
+    return;
+  }
+  census_ = take_census();
+  std::string text;
+  for (Process process : census_) text += fmt::format("{} {}\n", process.id, process.birth);
+  if (const Status saved = kept.save("latest", text); !saved)
+    spdlog::error("the next daemon will trust the run directory: {}", saved.error().message);
 }
 
 RecordFiles SavedState::records(RecordKind kind) const {

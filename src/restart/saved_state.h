@@ -26,6 +26,7 @@
 
 #include "base/result.h"
 #include "machine/host_lock.h"
+#include "machine/process.h"
 #include "restart/fd_store.h"
 #include "restart/mapped_memory.h"
 #include "restart/record_files.h"
@@ -37,7 +38,7 @@ extern const uint32_t saved_state_version;
 // Unless this program can take over from one that has saved its state in `version`.
 Status check_saved_state_version(uint64_t version, const std::filesystem::path& mountpoint);
 
-enum class RecordKind { exports, guest_files, lives, unexported_guests, forced_off_guests };
+enum class RecordKind { exports, guest_files, lives, unexported_guests, forced_off_guests, census };
 
 class SavedState {
  public:
@@ -49,6 +50,9 @@ class SavedState {
   FdStore& descriptors() { return descriptors_; }
   RecordFiles records(RecordKind kind) const;
   LastingMemory& restart_record() { return *restart_record_; }
+  // The processes that lived when the directory was last found to be an older copy. Any of them may
+  // be a guest that it has no record of.
+  const std::vector<Process>& census() const { return census_; }
 
   // Every front end has started, so a descriptor that none has claimed is let go.
   void end_restoring();
@@ -57,10 +61,12 @@ class SavedState {
   SavedState(EventLoop& loop, std::filesystem::path run_directory, StoredFds inherited)
       : run_directory_(std::move(run_directory)), descriptors_(loop, std::move(inherited)) {}
   Status drop_files_of_another_version(HostLock& lock) const;
+  void load_or_take_census();
 
   const std::filesystem::path run_directory_;
   FdStore descriptors_;
   std::shared_ptr<MappedMemory> restart_record_;
+  std::vector<Process> census_;
 };
 
 }  // namespace atsfs

@@ -935,3 +935,46 @@ def test_a_guest_is_not_resumed_over_a_rollback(cast, commands):
     host.start()
     lab.atsfs("resume", host.mount, check=False)
     assert guest.ask("disk.connect() and disk.read(seconds=10)") != b"A"
+
+
+def put_back(copy, host):
+    """Its lock stays, and so does the count that dates the directory."""
+    for records in host.run_directory.iterdir():
+        if records.is_dir():
+            shutil.rmtree(records)
+    run("cp", "-a", f"{copy}/.", host.run_directory)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_run_directory_from_before_an_export_does_not_make_its_guest_a_target(cast, is_restarted):
+    lab = cast.lab(hosts=1)
+    host, copy = lab.hosts[0], lab.directory / "copy"
+    run("cp", "-a", host.run_directory, copy)
+    guest = bare_guest(cast, lab)
+    host.stop()
+    put_back(copy, host)
+    host.start()
+    if is_restarted:
+        host.kill_daemon(RESTART).start()
+    lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
+    assert guest.ask("disk.connect()")
+    assert verdict(lambda: host.call("exports")[0]) == "refused"
+
+    guest.process.kill()
+    wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be gone", 120)
+    assert cast.program(host.directory, imports="front_end").ask("FrontEnd('socket').writes(b'B')")
+
+
+def test_a_host_with_an_older_run_directory_does_not_vouch_for_its_guests(cast):
+    lab = cast.lab()
+    host, copy = lab.hosts[0], lab.directory / "copy"
+    here, there = images(lab)
+    run("cp", "-a", host.run_directory, copy)
+    writing(cast.qemu(blockdev(here)))
+    host.stop()
+    put_back(copy, host)
+    host.start()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    assert cast.target(blockdev(there)).status() == "ended"
+    lab.atsfs("handoff", there, "--forget-lost-guests")
+    assert cast.target(blockdev(there)).status() == "inmigrate"

@@ -1,8 +1,9 @@
 """Open bugs of guests on the mount: stale ones that are let in."""
 
+import shutil
 import time
 
-from bare_qemu import blockdev
+from bare_qemu import blockdev, vhost
 from cast import comes_true, create, name_successor, peek
 
 from known_issues import expect, known_issue
@@ -105,3 +106,62 @@ def test_a_guest_migrates_although_an_old_one_lives_on_a_dead_mount(cast):
     lab.hosts[0].start()
     guest = writing(cast.qemu(blockdev(there)), "B")
     expect(guest.migrates_to(cast.target(blockdev(here))), "the rightful guest's target was refused")
+
+
+@known_issue("a guest that has lost its disk without a fence is listed nowhere")
+def test_a_second_migration_does_not_clear_a_stale_guest(cast):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    stale = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    guest = cast.target(blockdev(there, locking="off"))
+    assert stale.migrates_to(guest)
+    wait_until(lambda: guest.status() == "running", "the target to run", 120)
+    writing(guest, "B").quit()
+    wait_until(lambda: lab.atsfs("can-migrate", there, "--from-any", check=False).returncode, "the release", 120)
+    stale.qmp("cont")
+    target = cast.target(blockdev(third, locking="off"))
+    if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 10):
+        target.writes("C", MiB)
+    expect(peek(third, MiB) == b"B", "it overwrote what a later guest had flushed")
+
+
+@known_issue("an old stamp in its rings may be that of a guest which is restored beside a copy")
+def test_nor_does_it_on_a_socket(cast):
+    def state(host):
+        return host.call("exports")[0]["state"]
+
+    lab = cast.lab(hosts=3)
+    (first, _, last), (here, _, _) = lab.hosts, images(lab)
+    for host in lab.hosts:
+        lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
+    disks = [vhost(host.directory / "socket") for host in lab.hosts]
+    source = cast.qemu(disks[0])
+    wait_until(lambda: state(first) == "serving", "the guest to be served", 120)
+    time.sleep(3)  # for the firmware to give up booting
+    source.qmp("stop")
+    stale = cast.target(disks[1], "-S")
+    assert source.migrates_to(stale)
+    source.kill()
+    wait_until(lambda: state(first) == "idle", "the source to be gone", 120)
+    writing(cast.qemu(blockdev(here)), "B").quit()
+    target = cast.target(disks[2], "-S")
+    if stale.migrates_to(target):
+        target.qmp("cont")
+        wait_until(lambda: state(last) not in ("connected", "idle"), "the export to judge its guest", 120)
+    expect(state(last) != "serving", "it was served a disk that a later guest had written")
+
+
+@known_issue("a run directory that was removed looks like a reboot")
+def test_a_host_with_an_empty_run_directory_does_not_vouch_for_its_guests(cast):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    stale = writing(cast.qemu(blockdev(here)))
+    host.stop()
+    shutil.rmtree(host.run_directory)
+    host.start()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    target = cast.target(blockdev(there))
+    if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 10):
+        target.writes("C", MiB)
+    expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
