@@ -18,3 +18,4 @@ it, the lock of its bsg node keeps the two programs apart.
 **Attacks.** One broke it. The lock's file also holds the mark that a reset is owed, and that in the old file is not
 read. So after an upgrade from 6366beb with a write in the kernel, which the target failed and kept, no reset came, and
 that write landed over a confirmed one, 2 times in 2. Between two daemons of either one version the reset came.
+That is [fixed](upgrade-forgets-an-owed-reset.md).

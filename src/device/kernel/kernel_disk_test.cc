@@ -149,6 +149,34 @@ TEST_F(KernelDiskTest, AnAddressThatPassesToAnotherLunHasAnotherLock) {
   EXPECT_EQ(lock_of("naa.1").try_to_take(), false);
 }
 
+// A lock whose LUN has no name uses the file that an older program does.
+TEST_F(KernelDiskTest, AnOwedResetOutlastsAnUpgradeAndARollback) {
+  auto taken = [&](std::string wwid) {
+    auto made = std::make_unique<PathLock>(
+        KernelDisk{.address = "2:0:0:0", .wwid = std::move(wwid)}, root_ / "run");
+    EXPECT_EQ(made->try_to_take(), true);
+    return made;
+  };
+  for (const auto& [last, next] : {std::pair{"", "naa.1"}, std::pair{"naa.1", ""}}) {
+    for (const auto leave : {&PathLock::note_change_sent, &PathLock::note_reset_owed}) {
+      SCOPED_TRACE(fmt::format("from '{}' to '{}'", last, next));
+      fs::remove_all(root_ / "run");
+      (*taken(last).*leave)();
+      EXPECT_TRUE(taken(next)->is_reset_owed());
+      EXPECT_TRUE(taken(next)->is_reset_owed());  // to look pays nothing
+      taken(next)->note_reset_done();
+      EXPECT_FALSE(taken(next)->is_reset_owed());
+    }
+  }
+  fs::remove_all(root_ / "run");
+  auto orderly = taken("naa.1");
+  orderly->note_change_sent();
+  orderly->note_change_back();
+  orderly.reset();
+  EXPECT_FALSE(taken("")->is_reset_owed());
+  EXPECT_FALSE(taken("naa.1")->is_reset_owed());
+}
+
 TEST_F(KernelDiskTest, AFailureIsNewsOnce) {
   NoticeWatch& seen = settled_watch();
   count_failures(2);

@@ -48,21 +48,33 @@ Result<bool> PathLock::try_to_take() {
   }
   open_once(descriptor_, file_);
   ASSIGN(const bool is_ours, try_to_lock(descriptor_, file_.native()));
-  if (is_ours && !mapping_) TRY(map_marks());
+  if (is_ours && marks_ == &unshared_) TRY(inherit_marks());
   return is_ours;
 }
 
-Status PathLock::map_marks() {
-  const int file = descriptor_.number();
-  errno = posix_fallocate(file, 0, sizeof(Marks));
-  if (errno != 0) return fail_with_errno(Code::io, "cannot write {}", file_.native());
-  void* const place = mmap(nullptr, sizeof(Marks), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  if (place == MAP_FAILED) return fail_with_errno(Code::io, "cannot map {}", file_.native());
-  mapping_ = {place, [](void* mapped) { munmap(mapped, sizeof(Marks)); }};
+Result<PathLock::Marks*> PathLock::map_marks(const FileDescriptor& file,
+                                             const std::filesystem::path& name) {
+  errno = posix_fallocate(file.number(), 0, sizeof(Marks));
+  if (errno != 0) return fail_with_errno(Code::io, "cannot write {}", name.native());
+  void* const place =
+      mmap(nullptr, sizeof(Marks), PROT_READ | PROT_WRITE, MAP_SHARED, file.number(), 0);
+  if (place == MAP_FAILED) return fail_with_errno(Code::io, "cannot map {}", name.native());
+  mappings_.emplace_back(place, [](void* mapped) { munmap(mapped, sizeof(Marks)); });
   Marks* const marks = static_cast<Marks*>(place);
   if (marks->changes_in_kernel != 0) marks->is_reset_owed = true;
   marks->changes_in_kernel = 0;
-  marks_ = marks;
+  return marks;
+}
+
+Status PathLock::inherit_marks() {
+  mappings_.clear();
+  ASSIGN(Marks* const ours, map_marks(descriptor_, file_));
+  if (address_) {
+    ASSIGN(Marks* const shared, map_marks(address_, address_file_));
+    if (shared->is_reset_owed) ours->is_reset_owed = true;
+    address_marks_ = shared;
+  }
+  marks_ = ours;
   return ok();
 }
 
@@ -72,10 +84,22 @@ Result<bool> PathLock::try_to_take_node(FileDescriptor& bsg) {
   return try_to_lock(bsg, "the disk's bsg node");
 }
 
-void PathLock::note_change_sent() { ++marks_.load()->changes_in_kernel; }
-void PathLock::note_change_back() { --marks_.load()->changes_in_kernel; }
-void PathLock::note_reset_owed() { marks_.load()->is_reset_owed = true; }
-void PathLock::note_reset_done() { marks_.load()->is_reset_owed = false; }
+void PathLock::note_change_sent() {
+  for (Marks* marks : {marks_.load(), address_marks_.load()}) ++marks->changes_in_kernel;
+}
+
+void PathLock::note_change_back() {
+  for (Marks* marks : {marks_.load(), address_marks_.load()}) --marks->changes_in_kernel;
+}
+
+void PathLock::note_reset_owed() {
+  for (Marks* marks : {marks_.load(), address_marks_.load()}) marks->is_reset_owed = true;
+}
+
+void PathLock::note_reset_done() {
+  for (Marks* marks : {marks_.load(), address_marks_.load()}) marks->is_reset_owed = false;
+}
+
 bool PathLock::is_reset_owed() const { return marks_.load()->is_reset_owed; }
 
 }  // namespace atsfs

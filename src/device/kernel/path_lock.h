@@ -10,13 +10,14 @@
 //
 // The lock is that of an address and a LUN, since the kernel may give the address to another LUN
 // while its last user still waits for a path. Older programs lock the address alone, so we share
-// that lock.
+// that lock. They know only the marks in its file, so we heed those, and keep ours there too.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
@@ -47,13 +48,15 @@ class PathLock {
     std::atomic<uint32_t> changes_in_kernel, is_reset_owed;
   };
 
-  Status map_marks();
+  Result<Marks*> map_marks(const FileDescriptor& file, const std::filesystem::path& name);
+  Status inherit_marks();
 
   std::filesystem::path address_file_, file_;  // the same, if the LUN has no name
   FileDescriptor address_, descriptor_, node_;
   Marks unshared_{};
-  std::shared_ptr<void> mapping_;
-  std::atomic<Marks*> marks_ = &unshared_;  // in the file, once the lock is ours
+  std::vector<std::shared_ptr<void>> mappings_;
+  // In the files, once the lock is ours. Ours decide, since another LUN may share the address's.
+  std::atomic<Marks*> marks_ = &unshared_, address_marks_ = &unshared_;
 };
 
 }  // namespace atsfs
