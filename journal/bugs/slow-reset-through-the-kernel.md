@@ -14,7 +14,8 @@ may share its adapter; silent ones are only avoided. The kernel gives a reset up
 `test_a_takeover_ends_although_resets_are_slow`, whose takeover never ends without the fix.
 
 **Cost.** A path that really falls silent during a reset, or is chosen for one just then, keeps its commands for up to
-30 s and not 5. A reset that takes longer than the kernel allows still fails.
+30 s and not 5. If the port that carries a takeover's reset falls silent, the takeover takes 35 s instead of 9 s.
+A reset that takes longer than the kernel allows still fails.
 
 **Attacks.** The port that carried a takeover's reset fell silent just then, with and without answers to pings. No write
 took a second or failed. But the takeover waited for the kernel, and took 35 s where it had taken 9.

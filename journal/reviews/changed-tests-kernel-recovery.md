@@ -13,6 +13,8 @@ Someone who wrote none of it asked of each: was the old one wrong, and is the ne
 
 No workload or seed was changed.
 
+From the author of the change that restored them: all four have their old limits again, 15 s and 35 s, and pass.
+
 ## The new tests, without their fixes
 
 The four that moved fail with the program of 6366beb within their old limits, and were not run for longer. So do

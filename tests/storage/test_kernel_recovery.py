@@ -5,7 +5,7 @@ import time
 import kernel_host
 from cast import place_of_write
 from kernel_host import MAP, NAME
-from test_known_kernel_devices import SAVE, array, begin, boot, mapped
+from test_known_kernel_devices import SAVE, array, begin, boot, ends, mapped
 
 from mounted import KiB, MiB
 
@@ -16,7 +16,7 @@ def test_disks_that_a_stall_has_left_offline_come_back(cast):
     # As the kernel's error handling does, in a race, after a stall of some 90 s.
     host.run("for state in /sys/block/sd?/device/state; do echo offline > $state; done")
     begin(host, SAVE.format("/mnt"))
-    host.wait_until("ls /tmp/done")
+    assert ends(host), "a write hangs, although both sessions are logged in"
 
 
 def test_a_takeover_ends_although_resets_are_slow(cast):
@@ -28,7 +28,7 @@ def test_a_takeover_ends_although_resets_are_slow(cast):
     lab.san.fault("slow-abort", host=victim.name, delay="8s", portal=1)
     victim.kill()
     begin(host, f"atsfs evict /mnt {victim.name}")
-    host.wait_until("ls /tmp/done")
+    assert ends(host, 35), "the takeover has not ended"
 
 
 def test_two_volumes_that_swap_their_addresses_go_on(cast):
@@ -53,7 +53,7 @@ def test_two_volumes_that_swap_their_addresses_go_on(cast):
     for name in reversed(labs):
         update_map(name, host.log_in(labs[name].url))
     begin(host, SAVE.format("/mnt") + " && " + SAVE.format("/other"))
-    host.wait_until("ls /tmp/done")
+    assert ends(host), "a write hangs"
 
 
 def test_a_long_write_that_waits_is_split_for_a_narrower_path(cast, monkeypatch):
@@ -77,7 +77,7 @@ def test_a_long_write_that_waits_is_split_for_a_narrower_path(cast, monkeypatch)
     host.log_out(wide)
     host.disks = ["sda"]
     host.update_map()
-    host.wait_until("ls /tmp/done")
+    assert ends(host), "the write hangs"
 
 
 def test_a_restart_is_refused_beside_a_silent_path(cast):
