@@ -15,8 +15,9 @@ host's own name is refused, and a seat is not freed by a login at another group.
 
 **Test.** `test_nor_does_a_name_move_with_its_address`, with either kind of name. With its guard off the old writes land.
 
-**Cost.** A second login where an address has moved, and a name more for the array to admit, if it wants one for each
-session. The old seats stay bound. The group takes four bytes of a binding that were zero.
+**Cost.** A second login where an address has moved, and with a given name, a name more for the array to admit for
+every session there, at each move: the old seats stay bound. Without those
+[the host does not mount](renumbered-group-locks-a-host-out.md). The group takes four bytes of a binding that were zero.
 
 **Attacks.** No old write landed in 18 runs with four sessions, either kind of name and arrays that go by port or by
 name, after a kill, a takeover, a reboot or several moves. But a given name needs a further name for every session:

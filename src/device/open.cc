@@ -138,9 +138,9 @@ Result<std::optional<Names>> rename_for_group(EventLoop* loop, const OpenOptions
                   options.initiator_name, identity.lock->file());
     }
     spdlog::warn(
-        "{} leads to another portal group than before, so a further {}:pathN is used there. Let "
-        "the "
-        "array admit that, or stop the daemon and remove {} once no old write can arrive",
+        "{} leads to another portal group than before, so each session there uses a further "
+        "{}:pathN. Let the array admit those, or stop the daemon and remove {} once no old write "
+        "can arrive",
         login.portal, options.initiator_name, identity.lock->file());
     ASSIGN(seat, identity.lock->deal_another(login, seat));
   } else if (!options.initiator_name.empty() || options.role != KeyKind::host ||

@@ -253,6 +253,44 @@ def test_nor_does_a_name_move_with_its_address(make_lab, options, removed_guard)
             assert bool(late_writes(lab)) == bool(removed_guard)
 
 
+@contextlib.contextmanager
+def host_whose_group_is_renumbered(make_lab):
+    """The array keeps a key for each nexus, so the old name would do no harm."""
+    names = [NAME, f"{NAME}:observer", f"{NAME}:observer:path2"]
+    lab = make_lab(hosts=0, format_options=[*NAMED, "--skip-qualify"], grace="60s", stale_window="60s",
+                   san_options={"portals": 2, "arguments": [f"--admit={name}" for name in names]})
+    first, second = (urlsplit(url).port for url in lab.san.urls)
+    with contextlib.closing(Relay(first)) as relay:
+        url = lab.san.urls[0].replace(f":{first}/", f":{relay.port}/")
+        host = Host("h0", url, lab.directory / "h0", ["--sessions", "1", "--workers", "0", *NAMED])
+        lab.hosts.append(host)
+        host.start()
+        relay.array_port = second
+        for connection in list(relay.connections):
+            connection.hang_up_on_host()
+        try:
+            yield host
+        finally:
+            host.kill()
+
+
+def test_the_log_says_what_a_restart_at_another_group_needs(make_lab):
+    with host_whose_group_is_renumbered(make_lab) as host:
+        wait_until(lambda: "now leads to portal group" in host.log_text(), "the log")
+        assert "daemon once the array admits a further NAME:pathN" in host.log_text()
+
+
+@known_issue("a name stays bound to a portal group that no login can reach")
+def test_a_host_mounts_again_after_its_portal_group_is_renumbered(make_lab):
+    with host_whose_group_is_renumbered(make_lab) as host:
+        host.kill()
+        try:
+            host.start()
+        except RuntimeError:
+            expect(f"cannot log in as {NAME}:path2" not in host.log_text(), "the array refuses its new name")
+            raise
+
+
 def test_after_an_unmount_the_same_names_do_for_another_portal(make_lab):
     names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2"]
     lab = make_lab(hosts=0, format_options=NAMED, san_options={

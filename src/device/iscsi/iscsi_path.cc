@@ -96,10 +96,12 @@ Status IscsiPath::check_portal_group(const std::string& group) {
   if (!portal_group_) portal_group_ = login_->portal_group.value_or(group);
   const bool has_strayed = group != *portal_group_ && guard("login_stays_in_its_portal_group");
   if (!has_strayed) return ok();
+  const std::string_view condition =
+      login_->lock ? " once the array admits a further NAME:pathN for each session there" : "";
   return fail(Code::not_ready,
               "that address now leads to portal group {} and not {}; give each group a URL of its "
-              "own, or restart the daemon",
-              group, *portal_group_);
+              "own, or restart the daemon{}",
+              group, *portal_group_, condition);
 }
 
 void IscsiPath::disconnect() {
