@@ -130,3 +130,67 @@ Each but for the table above. The counts leave out the history checker, which ju
 
 48 hosts, and many hosts that grow at once. A write that waits for space beside its file's fsync: no write waited long enough to be judged. And still kernel devices, timed fencing, real QEMU,
 libvirt and its hook; upgrades and mixed versions; `qualify`; a lost reservation, and a LUN that is cloned or rolled back; an export's owner; `--end-taken`; floods, bounds on memory, and hostile guests or arrays.
+
+## A third time, with 48 hosts, real guests and an upgrade
+
+The same list was checked on new seeds at 4671061. **Two bugs broke promises, and both are known issues.** No run showed a lost fsynced write, a wrong byte, a block in two files
+or a fenced host's write landing. Nothing that came after that commit was run. The machine's load was 60 to 120 on 32 cores.
+
+| Checker | Seeds | Recorded calls | Faults |
+|---|---|---|---|
+| The one written from the documents: 8 labs, 6 green | 130001 to 130008 | 921,138, and 3.1 million requests of busy guests | 652 |
+| The same across a rolling upgrade from c8361e0: 2 labs, both green | 130042, 130043 | 126,733 | 197 |
+| The history checker: 5 mixes of options, all green | 130011 to 130015 | 204,696 | 66 |
+| Those for copies, rights, repair, growing files and mappings: 3 labs, all green | 130021 to 130023 | 43,558 | 171 |
+| A new one, with real QEMU guests that verify their blocks: 5 labs, all green, 2 of them across that upgrade | 130031, 130033 to 130036 | 179,812 synced blocks | 240 |
+
+Two labs (130001, 130006) had 48 hosts, 6,000 images and a stall of 90 s with writes queued; the first had 200 TiB. The first checker made every kind of call behind its known bugs,
+except in 130042 and 130043, where the older daemons still have those bugs. It went red, as it should, when writes were dropped off the record (130009). The new one is not in this repository.
+
+**A daemon of c8361e0 cannot be replaced under its guests,** since its saved state is of another version. `atsfs restart` refused each time, as it must, and one that was started all the same
+ran the earlier version. So each host was unmounted and mounted again, after its real guests had migrated away.
+
+### Broken at 4671061
+
+| Promise | What was seen | Times | Seed |
+|---|---|---|---|
+| A rightful target gets the image (known) | Its open got `EBUSY`: an earlier source lived on, on a host that had been evicted during its switchover | 1 | 130008 |
+| A write that waits for space holds up nothing else (known) | On a file export it held up its file's fsync for 2.3 s | 1 | 130003 |
+
+Two more labs are not counted, because the new checks were wrong:
+
+- **130032: a source went on after its target had written.** It had only printed what it had synced before its stop: the same numbers as its target's first, and then an I/O error.
+  The check now compares with those, and also demands the error.
+- **130032, 130041: the upgrade was refused.** These labs expected a restart to change the version, so every host was still old. The second was ended early.
+
+### Held at 4671061
+
+Each but for the table above. The counts leave out the history checker, which judged 59,978 reads, 56 fences and 52 migrations, and but for the last row the labs 130042 and 130043.
+
+| Promise | What was judged |
+|---|---|
+| Fsynced and closed data survives; no read shows another file's bytes; holes read as zeros; a peer's read lags by at most 2 s | 248,057 reads and 2.8 million cells of busy guests; 10 real guests' disks after every host and the array had crashed |
+| A reader of a growing file gets no zeros and no false end; `syncfs` saves | 21,712 reads; 1,436 calls of `syncfs` |
+| No block is in two files; the reserve is zeros | 57,654 blocks of maps and 6,889 of the reserve |
+| A fenced host's writes never land, and its handles fail | 142 drained keys; 78 late writes, up to 91 s old; 480 fenced handles |
+| Many hosts grow at once | 40 of 48 in one second; 47,805 first writes |
+| One writer; a target reads all that its source wrote; a stale guest is refused; a name lets in nobody else | 15,533 leases; 389 migrations; 217 stale guests; 232 tries by a third host |
+| So too with real QEMU: raw, qcow2, a file export, a socket, and no locks | 150 migrations and 27 cancelled ones; 53 sources and 129 third hosts refused |
+| Takeovers keep both deadlines, and a dead host is reclaimed in time | 41 takeovers; 11 deaths, of which the slowest took 121 s with a window of 120 |
+| A stall, a reset or a failed path costs only time; others are not delayed | 2,218 errors, each with a cause; none for 2 real guests whose host stalled for 90 s, nor when all hosts did; the slowest bystander took 1.2 s |
+| Timed fencing holds within its delay | The history checker's 130015, with kills, restarts and evictions |
+| A guest is resumed only if it may be; a fenced one cannot migrate; caps hold | 8 verdicts, and 14 resumes of real guests; 54 tries; 35 capped seconds |
+| `ENOSPC` means full | 1 fill to 99%, besides the history checker's |
+| Names, attributes and sizes are durable and seen elsewhere; a race has one winner | 2,437 lookups, 966 attributes, 34,565 sizes and 382 races |
+| Appends land at the true end; locks exclude, now on QEMU's bytes too | 7,345 appends; 4,385 locks, 1,231 of them on those bytes |
+| Each call takes effect once across a restart; a killed host mounts again, also with an old or empty run directory | 43,861 steps, 497 of them across one; 365 returns |
+| A backing image is written by nobody; a mapping lags by at most 2.5 s; a deleted file cannot be read elsewhere | 607, 1,885 and 132 reads |
+| Copies are whole; owners and modes hold; QEMU never gets its lock with an old size | 135 looks at copies; 548 calls; 125 starts |
+| `check` raises no false alarm; a crash needs no repair; a repair can be interrupted | 17 checks in use and 9 at rest; the repairs of 130021 |
+| A second mount under a live name, `format --force` and a repair refuse a volume in use | 2 tries each |
+| Versions mix; `upgrade` refuses while a host is old; afterwards the older version refuses the volume | 17 hosts changed under load and faults; 4 upgrades; 37,568 reads and 88 migrations, and 75 of real guests |
+
+### Not checked at 4671061
+
+Kernel devices; libvirt and its hook; a restart into another version; `qualify`; a lost reservation, and a LUN that is cloned or rolled back; an export's owner; `--end-taken`; floods, bounds on memory,
+and hostile guests or arrays. Most known issues lie there, or need a sequence that these clients do not make.
