@@ -164,7 +164,6 @@ bool is_surely_placed(Node& node, Change change, uint32_t thread, uint64_t true_
 Task<Status> truncate(Request request, Opening& opening, uint64_t size) {
   Handle& handle = *opening.handle;
   const bool shrinks = size < handle.size();
-  opening.has_truncated = true;
   Nodes::Move move = begin_resize(request.filesystem, opening);
   const Status truncated = co_await handle.truncate(size);
   note_change(request.filesystem, opening);
@@ -181,6 +180,7 @@ Task<Status> truncate_and_renew(Request request, Opening& opening, uint64_t size
   Status truncated;
   if (!request.note.has_truncated) truncated = co_await truncate(request, opening, size);
   CO_TRY(co_await end_change(filesystem, opening, truncated));
+  opening.has_truncated = true;  // QEMU makes no seek after a failure
   // The kernel never drops this answer.
   if (follows_every_append(request, opening)) filesystem.nodes.renew(opening.node(), size);
   if (filesystem.nodes.at(opening.node()).is_current() && opening.file.awaited_notices == 0)

@@ -23,6 +23,14 @@ HostTag tag_of(const LeaseContext& context, Incarnation host) {
   return tag_of_host(context.geometry(), context.registry.peer(host.slot).record.name);
 }
 
+// A target that is still waiting may be used for the next attempt. `cancelled_for` is a host's tag
+// XOR the count that its cancellation replaced, so any other tag gives a number far above any
+// count.
+void undo_cancellation(LeaseRecord& lease, HostTag named) {
+  const uint32_t replaced = lease.cancelled_for.value ^ named.value;
+  lease.last_cancellation = std::min(lease.last_cancellation, replaced);
+}
+
 }  // namespace
 
 Lease::Lease(LeaseContext& context, FileId file)
@@ -165,9 +173,8 @@ void Lease::note_cancellation(LeaseRecord& lease) const {
                               lease.writer != lease.successor &&
                               context_.registry.is_answering(lease.writer);
   if (!source_goes_on || !session_.has(Feature::stale_guests)) return;
-  const bool is_for_good = lease.last_cancellation != 0 && lease.cancelled_for == HostTag{};
+  lease.cancelled_for = {tag_of(context_, lease.successor).value ^ lease.last_cancellation};
   lease.last_cancellation = ++lease.handoffs;
-  if (!is_for_good) lease.cancelled_for = tag_of(context_, lease.successor);
 }
 
 void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
@@ -328,8 +335,7 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
           context_.registry.name_of(next.successor), context_.registry.name_of(next.writer));
     }
     if (!successor) note_cancellation(next);
-    // A target that is still waiting may be used for the next attempt.
-    if (successor && tag_of(context_, successor) == next.cancelled_for) next.last_cancellation = 0;
+    if (successor) undo_cancellation(next, tag_of(context_, successor));
     forget_successor(next);
     next.successor = successor;
     // The minute also runs from now, since the writer may not live to release.
@@ -434,7 +440,8 @@ bool Lease::lists_an_ended_guest() const {
 }
 
 Task<Status> Lease::strike_off_ended_guests() {
-  if (!is_held()) CO_TRY(co_await claim_.load());
+  // A holder's copy lacks a host that has listed itself since.
+  if (!is_held() || !lists_an_ended_guest()) CO_TRY(co_await claim_.load());
   const uint64_t judged = claim_.version();
   CO_TRY(co_await context_.registry.refresh());
   co_return co_await claim_.update([&](LeaseRecord& next) {

@@ -23,13 +23,16 @@ Task<> Sweeper::run(bool inherited) {
   Duration routine = context_.deadline(routine_period);
   // What one sweep missed may be damaged for good, so the retries thin out and keep no flag up.
   Duration retry_delay{};
+  // So do the sweeps for a host that has returned, if they keep finding it listed.
+  Duration next_look{}, look_delay{};
   do {
     const bool asked = std::ranges::any_of(context_.registry.peers(),
                                            [](const Peer& peer) { return peer.record.sweep_due; });
     const bool due = context_.registry.is_janitor()
                          ? asked || context_.has_passed(routine)
                          : retry_delay > 0s && context_.has_passed(routine);
-    const bool has_a_host_returned = !unfinished_ && has_a_listed_host_returned();
+    const bool has_a_host_returned =
+        !unfinished_ && context_.has_passed(next_look) && has_a_listed_host_returned();
     if (!begun && (std::exchange(inherited, false) || due || has_a_host_returned)) {
       context_.tidy_queue.begin_sweep();
       begun = true;
@@ -43,6 +46,11 @@ Task<> Sweeper::run(bool inherited) {
     retry_delay =
         *complete ? 0s : std::clamp(2 * retry_delay, 2 * session_.beat_interval(), routine_period);
     routine = context_.deadline(*complete ? routine_period : retry_delay);
+    const bool is_still_listed = has_a_listed_host_returned();
+    next_look = context_.deadline(is_still_listed ? look_delay : 0s);
+    look_delay = is_still_listed
+                     ? std::clamp(2 * look_delay, 2 * session_.beat_interval(), routine_period)
+                     : 0s;
   } while (co_await context_.heartbeat.next_tick());
 }
 

@@ -198,6 +198,20 @@ def test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held(cast, is_
     assert cast.target(blockdev(there)).status() == "inmigrate"
 
 
+def test_so_is_one_that_has_listed_itself_on_an_image_that_the_sweeping_host_holds(cast):
+    lab = cast.lab(hosts=3)
+    (_, other, listed), (here, _, third) = lab.hosts, images(lab)
+    wait_until_free(lab, third)
+    stale = cast.qemu(blockdev(third, locking="off"))
+    assert stale.reads("\0", 0)
+    writing(cast.qemu(blockdev(here, locking="off")))
+    fence(lab, listed)
+    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
+    stale.kill()
+    fence(lab, other)  # for a sweep
+    wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
+
+
 @with_and_without_locks
 def test_a_stopped_hosts_guest_cannot_be_migrated_to_a_target_that_started_early(cast, locking):
     lab = cast.lab(hosts=3)
@@ -467,6 +481,41 @@ def test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_i
     target.qmp("cont")
     assert not target.writes("C", MiB)
     assert qcow2_has(there, "B", MiB) if format == "qcow2" else peek(there, MiB) == b"B"
+
+
+@pytest.mark.parametrize("mishap", ["failed resize"])
+def test_nor_can_it_after_a_mishap_of_its_source(cast, mishap):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    if mishap == "failed resize":
+        assert source.qmp("block_resize", size=2**60, **{"node-name": "top"})
+    name_successor(lab, there)
+    target = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(target)
+    source.qmp("cont")
+    writing(source, "B").quit()
+    target.qmp("cont")
+    assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
+
+
+def test_a_new_name_undoes_its_cancellation_although_a_source_once_went_on(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    left_over = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(left_over)
+    source.qmp("cont")
+    target = cast.target(blockdev(there, locking="off"))
+    for _ in range(2):
+        lab.atsfs("handoff", here, "--cancel")
+        name_successor(lab, there)
+    left_over.qmp("cont")
+    assert not left_over.writes("C", MiB)
+    assert writing(source, "B").migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    assert target.reads("B", MiB) and target.writes("D", MiB)
 
 
 def test_the_next_attempt_succeeds_under_that_name_whatever_its_source_does_meanwhile(cast):
