@@ -27,4 +27,4 @@ Without the fix the host stays listed.
 newer disk. But one whose file export was forced off can, with locks or without, as it could before this fix: only a socket's
 guest counts as stopped then.
 No sweep freed a live lease in 24 restarts of its holder under a rival writer. But a host that held a lease on which another had since listed
-itself did not strike that one off when its guest ended, and swept again without end, reading 19 MiB a second.
+itself did not strike that one off when its guest ended, and swept again without end, reading 19 MiB a second ([fixed](sweeps-for-ever.md)).

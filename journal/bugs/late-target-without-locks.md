@@ -31,10 +31,10 @@ shows that a resize, a pause and a reset are not taken for going on.
 `test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_not_written` is expected to fail.
 
 **Cost.** 16 bytes in a lease, with the feature `stale_guests`. A saved token has one more field. A compare-and-write at such a seek.
-A second target that was already waiting is then refused too, as with locks, and on that image a new name never again undoes a cancellation.
+A second target that was already waiting is then refused too, as with locks.
 
 **Attacks.** A cancelled attempt, a second one with two restarts of either daemon, then a restart, a fence and a resume
 before the target's first write, and a further migration. In all eight cases the rightful guest kept its disk.
 No query, resize, block job, internal snapshot or reset was taken for the seek, in eight kinds of disk. But it was missed after a resize that had
 failed, and while its host was fenced, and the left-over target then wrote. And one save to a file, by an earlier guest of the image, cost a target
-its disk after the switchover, if its name was cancelled and given again.
+its disk after the switchover, if its name was cancelled and given again. See [the first two](seek-is-missed.md) and [the third](old-save-costs-a-target-its-disk.md).

@@ -20,4 +20,4 @@ target had connected as early. Both fail on the programs of 6366beb.
 as it was already if the image had a holder. So is a guest that first ran and wrote during its migration, and has no driver at the switchover.
 
 **Attacks.** A QEMU that was started with `-S` was served after a change of mode, owner, times, attributes and name, a copy, an open by `qemu-io`, a write
-just before it connected, and the takeover of the last writer. It was refused after a resize, and also after `fallocate --keep-size`, which changes no byte.
+just before it connected, and the takeover of the last writer. It was refused after a resize, and also after `fallocate --keep-size`, which changes no byte ([open](reservation-refuses-a-new-guest.md)).

@@ -31,19 +31,22 @@ void forget_opens(Request request) {
 
 // QEMU seeks to the end of an image as it opens it, after it has resized it, and as it takes it up
 // after a switchover. With no locks, that is the only sign of a source whose migration has failed.
-Task<> note_guests_seek(Opening& opening) {
-  const bool follows_a_resize = std::exchange(opening.has_truncated, false);
-  if (!runs_a_guest(opening.program()) || follows_a_resize ||
-      !guard("seek_shows_a_source_running_on"))
-    co_return;
-  (void)co_await opening.handle->note_running_on();  // an error would keep the guest from running
+bool may_show_a_guest_running_on(Opening& seeking) {
+  const bool follows_a_resize = std::exchange(seeking.has_truncated, false);
+  return runs_a_guest(seeking.program()) && !follows_a_resize &&
+         guard("seek_shows_a_source_running_on");
 }
 
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
   forget_opens(request);
-  if (info.fh) co_await note_guests_seek(request.opening(info.fh));
+  const bool may_run_on = info.fh && may_show_a_guest_running_on(request.opening(info.fh));
+  // An error in noting that would keep the guest from running.
+  if (may_run_on) (void)co_await request.opening(info.fh).handle->note_running_on();
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
+  // To wait for its resume would also refuse a target that is started meanwhile.
+  if (may_run_on && request.opening(info.fh).handle->is_suspended())
+    (void)co_await volume->note_lost_guest_running_on(request.opening(info.fh).handle->token());
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
   // Only lseek names its descriptor here.
   if (info.fh) {

@@ -411,6 +411,12 @@ Task<Status> LeaseHolder::note_running_on() {
   co_return state_ == writing ? co_await lease_.note_running_on() : ok();
 }
 
+Task<Status> LeaseHolder::note_lost_guest_running_on(Hold rival) {
+  auto step = co_await steps_.acquire();
+  if (context_.closing) co_return ok();
+  co_return co_await lease_.note_lost_guest_running_on(rival);
+}
+
 Task<Status> LeaseHolder::forget_stranded_guests() {
   auto step = co_await steps_.acquire();
   co_return co_await lease_.forget_stranded_guests();

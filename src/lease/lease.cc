@@ -31,6 +31,12 @@ void undo_cancellation(LeaseRecord& lease, HostTag named) {
   lease.last_cancellation = std::min(lease.last_cancellation, replaced);
 }
 
+// No new name undoes this. The name stays, for the next attempt.
+void cancel_for_good(LeaseRecord& lease) {
+  lease.last_cancellation = ++lease.handoffs;
+  lease.cancelled_for = {};
+}
+
 }  // namespace
 
 Lease::Lease(LeaseContext& context, FileId file)
@@ -279,13 +285,21 @@ Task<Status> Lease::forget_lock() {
   return amend([](LeaseRecord& next) { next.is_locked = false; });
 }
 
-// As a cancellation that no new name undoes. The name stays, for the next attempt.
 Task<Status> Lease::note_running_on() {
   ATSFS_ASSERT(is_foreground_writer());
   if (claim_->is_locked || !session_.has(Feature::stale_guests)) co_return ok();
-  co_return co_await amend([](LeaseRecord& next) {
-    next.last_cancellation = ++next.handoffs;
-    next.cancelled_for = {};
+  co_return co_await amend(cancel_for_good);
+}
+
+Task<Status> Lease::note_lost_guest_running_on(Hold rival) {
+  if (!session_.has(Feature::stale_guests)) co_return ok();
+  CO_TRY(co_await load_with_its_hosts(Purpose::read));
+  co_return co_await claim_.update([&](LeaseRecord& next) {
+    const bool is_free = next.background || context_.registry.has_ended(next.writer);
+    const bool was_the_last = next.last_holder == host_tag() && next.earlier_hold == rival;
+    if (!is_generation(next, file_) || !is_free || !was_the_last) return Decision::leave;
+    cancel_for_good(next);
+    return Decision::write;
   });
 }
 

@@ -61,6 +61,8 @@ class Lease {
   Task<Status> cancel_successor(Incarnation successor);  // if it is the one that is named
   // The writer's guest has no lock, and goes on after a switchover. Its targets are left over.
   Task<Status> note_running_on();
+  // The same needs no lease if a fence took that, and nobody has held it since `rival` but we.
+  Task<Status> note_lost_guest_running_on(Hold rival);
   // A restart adopts the names of open files (volume/adoption.h), and the rest at their next open.
   bool names_an_earlier_life(const LeaseRecord& lease) const;
   Task<Status> inherit_name();

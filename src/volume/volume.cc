@@ -434,6 +434,14 @@ void Volume::tend_stranded_guests(std::map<FileId, GuestsHold> stopped) {
 
 void Volume::hurry() { parts_->context.is_hurried = true; }
 
+Task<Status> Volume::note_lost_guest_running_on(Token guests) {
+  const bool had_it_with_no_lock = guests.has_changed && guests.access == Access::none;
+  if (!had_it_with_no_lock || guests.lineage.history != parts_->context.lineage.history)
+    co_return ok();
+  const std::shared_ptr<Image> image = parts_->images.get(guests.file);
+  co_return co_await image->lease_holder().note_lost_guest_running_on(guests.rival);
+}
+
 Task<Status> Volume::forget_stranded_guests(FileId file) {
   const std::shared_ptr<Image> image = parts_->images.get(file);
   co_return co_await image->lease_holder().forget_stranded_guests();

@@ -483,7 +483,7 @@ def test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_i
     assert qcow2_has(there, "B", MiB) if format == "qcow2" else peek(there, MiB) == b"B"
 
 
-@pytest.mark.parametrize("mishap", ["failed resize"])
+@pytest.mark.parametrize("mishap", ["failed resize", "fence"])
 def test_nor_can_it_after_a_mishap_of_its_source(cast, mishap):
     lab = cast.lab()
     host, (here, there) = lab.hosts[0], images(lab)
@@ -493,10 +493,31 @@ def test_nor_can_it_after_a_mishap_of_its_source(cast, mishap):
     name_successor(lab, there)
     target = cast.target(blockdev(there, locking="off"), "-S")
     assert source.migrates_to(target)
+    if mishap == "fence":
+        fence(lab, host)
     source.qmp("cont")
+    if mishap == "fence":
+        lab.atsfs("resume", host.mount)
     writing(source, "B").quit()
     target.qmp("cont")
     assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
+
+
+def test_but_the_next_target_of_a_source_that_was_fenced_gets_the_disk(cast):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    assert source.migrates_to(cast.target(blockdev(there, locking="off"), "-S"))
+    fence(lab, host)
+    source.qmp("cont")
+    lab.atsfs("resume", host.mount)
+    writing(source, "B")
+    name_successor(lab, there)
+    target = cast.target(blockdev(there, locking="off"))
+    assert source.migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    assert target.reads("B", MiB) and target.writes("D", MiB)
 
 
 def test_a_new_name_undoes_its_cancellation_although_a_source_once_went_on(cast):

@@ -3,10 +3,12 @@
 import shutil
 import time
 
+import pytest
 from bare_qemu import blockdev, vhost
 from cast import comes_true, create, name_successor, peek
 
 from known_issues import expect, known_issue
+from machines import VHOST
 from mounted import MiB, run
 from processes import wait_until
 
@@ -20,6 +22,10 @@ def images(lab, format="raw"):
 def writing(guest, letter="A", offset=MiB):
     assert guest.writes(letter, offset)
     return guest
+
+
+def wait_until_free(lab, path):
+    wait_until(lambda: lab.atsfs("can-migrate", path, "--from-any", check=False).returncode, "the release", 120)
 
 
 @known_issue("a restore over a changed disk looks like one beside a copy")
@@ -96,6 +102,46 @@ def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
     expect(not overlay.reads("B", MiB), "its backing image has changed beneath it")
 
 
+@known_issue("only a first change that has no lease yet shows that the guest runs")
+@pytest.mark.parametrize("way", ["blockdev-snapshot-sync", "blockdev-create"])
+def test_a_snapshot_that_qemu_formats_keeps_writers_off_its_base(cast, way):
+    lab = cast.lab()
+    here, there = images(lab)
+    top = here.with_name("top")
+    guest = writing(cast.qemu(blockdev(here, locking="off")))
+    if way == "blockdev-snapshot-sync":
+        names = {"node-name": "top", "snapshot-file": str(top), "snapshot-node-name": "overlay"}
+        assert not guest.qmp(way, format="qcow2", **names)
+    else:
+        top.touch()
+        assert not guest.qmp("blockdev-add", driver="file", filename=str(top), locking="off", **{"node-name": "new"})
+        assert not guest.qmp(way, options={"driver": "qcow2", "file": "new", "size": 1024 * MiB}, **{"job-id": "job"})
+        wait_until(lambda: guest.qmp("query-jobs")[0]["status"] == "concluded", "the overlay", 120)
+        guest.qmp("job-dismiss", id="job")
+        assert not guest.qmp("blockdev-add", driver="qcow2", file="new", backing=None, **{"node-name": "overlay"})
+        assert not guest.qmp("blockdev-snapshot", node="top", overlay="overlay")
+    wait_until_free(lab, there)
+    writing(guest, "C")
+    expect(not cast.qemu(blockdev(there, locking="off")).writes("B", 2 * MiB), "a peer wrote beneath the overlay")
+
+
+@known_issue("any change counts as a use, though it alters no byte")
+def test_a_qemu_that_has_yet_to_run_outlasts_a_reservation_of_space(cast):
+    def state():
+        return host.call("exports")[0]["state"]
+
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    lab.atsfs("export", here, "--socket", host.directory / "socket")
+    wait_until_free(lab, there)
+    guest = cast.qemu(vhost(host.directory / "socket"), "-S")
+    assert guest.status() == "prelaunch"
+    run("fallocate", "--keep-size", "--length", "8M", here, timeout=120)
+    guest.qmp("cont")
+    wait_until(lambda: state() not in ("connected", "idle"), "the export to judge its guest", 120)
+    expect(state() == "serving", "a guest that had never run was refused")
+
+
 @known_issue("nothing shows whose target a QEMU is")
 def test_a_guest_migrates_although_an_old_one_lives_on_a_dead_mount(cast):
     lab = cast.lab()
@@ -150,6 +196,31 @@ def test_nor_does_it_on_a_socket(cast):
         target.qmp("cont")
         wait_until(lambda: state(last) not in ("connected", "idle"), "the export to judge its guest", 120)
     expect(state(last) != "serving", "it was served a disk that a later guest had written")
+
+
+@known_issue("a guest that had given its disk up is not listed when its export is forced off")
+def test_nor_does_it_after_a_forced_unexport(cast):
+    fleet = cast.fleet(cast.lab())
+    fleet.create_image(VHOST)
+    lab, (host, peer) = fleet.lab, fleet.lab.hosts
+    write, there = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock oflag=direct conv=fsync", peer.mount / "disk"
+    stale = fleet.wake(host, VHOST)
+    stale.run(write.format("A"))
+    first = fleet.target(peer, VHOST, arguments=["-S"])
+    stale.migrate_to(first)
+    first.kill()
+    wait_until(lambda: stale.export()["state"] == "released", "the release", 120)
+    lab.atsfs("unexport", host.mount / "disk", "--force")
+    wait_until_free(lab, there)
+    writing(cast.qemu(blockdev(there)), "B", 0).quit()
+    stale.qmp("cont")
+    target = fleet.target(peer, VHOST)
+    stale.migrate_to(target)
+    stale.kill()
+    wait_until(lambda: target.status() != "inmigrate", "the switchover", 120)
+    target.qmp("cont")
+    target.attempt(write.format("C"))
+    expect(peek(there, 0) == b"B", "it overwrote what a later guest had flushed")
 
 
 @known_issue("a run directory that was removed looks like a reboot")

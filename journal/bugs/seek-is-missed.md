@@ -1,0 +1,21 @@
+# A source that went on after a fence or a failed resize left its target free to write
+
+Broken: P4. Fixed but for one case. Found by a tester, in [a fix](late-target-without-locks.md).
+
+**How it showed.** With no locks, a migration failed, and its source went on and flushed. The left-over target overwrote that, if the source's
+host had been fenced at the switchover, or if a resize had ever failed.
+
+**Cause.** QEMU's seek is the only sign that it goes on. It was dropped if its handle was suspended. And it was taken for the one that follows
+a resize, though QEMU makes none after a failure.
+
+**Fix.** Only a resize that succeeds excuses a seek. The seek of a suspended guest is written into the lease by its host's new life, without
+taking that, if it is free and no other host has held it since. To write it at the resume would refuse a target that started in between.
+
+What remains: the seek waits only 10 s for its host to rejoin, and goes unrecorded if that takes longer, or if the write fails.
+
+**Test.** `test_nor_can_it_after_a_mishap_of_its_source`, whose target writes without the fix, and the test after it for the rightful one.
+What remains has no test.
+
+**Cost.** A read and a compare-and-write at such a seek.
+
+**Attacks.** None yet.
