@@ -11,7 +11,9 @@ a resize, though QEMU makes none after a failure.
 **Fix.** Only a resize that succeeds excuses a seek. The seek of a suspended guest is written into the lease by its host's new life, without
 taking that, if it is free and no other host has held it since. To write it at the resume would refuse a target that started in between.
 
-What remains: the seek waits only 10 s for its host to rejoin, and goes unrecorded if that takes longer, or if the write fails.
+Until its host has rejoined, the seek fails and so does `cont`. The next one is recorded.
+
+What remains, by reading: if the array fails that write, the seek goes unrecorded, since an error would keep the guest from running.
 
 **Test.** `test_nor_can_it_after_a_mishap_of_its_source`, whose target writes without the fix, and the test after it for the rightful one.
 What remains has no test.
