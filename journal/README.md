@@ -152,6 +152,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed last](reviews/changed-tests-last.md)
 - [The tests that changed with appends and QEMU's other bytes](reviews/changed-tests-appends-and-locks.md)
 - [The tests that changed for a noisy machine, and with the operator's tools](reviews/changed-tests-noise-and-tools.md)
+- [The tests that changed with mixed versions, `format` and a restart after a grow](reviews/changed-tests-versions-and-format.md)
 - [The tests that changed with forced-off guests, early targets and sweeps](reviews/changed-tests-sockets-and-sweeps.md)
 - [The tests that changed with durable claims, recorded releases and the kept slot](reviews/changed-tests-claims-and-releases.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)

@@ -18,4 +18,5 @@ and `test_a_newer_daemon_switches_on_only_what_the_program_knows`. Without the f
 
 **Cost.** The control socket has two forms of one request.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it passes. The daemon at the commit that began version 7 does know the field. `upgrade` was tried
+with no real pair of versions.

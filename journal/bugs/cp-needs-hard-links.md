@@ -15,4 +15,5 @@ a file that was made then could be lost.
 
 **Cost.** With neither, the old file must be removed by hand. A kill during the trial can leave two empty files.
 
-**Attacks.** None yet.
+**Attacks.** With no link, a rename or an exchange that failed left the old file and no other. A kill just before the exchange left the old
+file in its place, and the new copy as `atsfs-replaced-*`. No real filesystem without links was tried.

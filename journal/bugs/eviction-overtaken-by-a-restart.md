@@ -16,4 +16,5 @@ an evicted host rejoins in its own slot too, so a slot that is taken again prove
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Twelve evictions began 0 to 66 ms after a next daemon was started. Each succeeded, and a peer could then write the image.
+No new way was found.

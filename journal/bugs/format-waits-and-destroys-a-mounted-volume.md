@@ -17,4 +17,5 @@ for one that holds a volume.
 
 **Cost.** One read. After a format that was cut off, the next needs `--skip-qualify` until it has succeeded.
 
-**Attacks.** None yet.
+**Attacks.** A forced format was held before its mark landed, while a host mounted and wrote. From timed fencing to timed fencing it
+refused. If the old volume or the new had reservations it went on, and the file was lost: with a key and no rival it does not look again.

@@ -12,4 +12,5 @@ A false alarm of the histories. Mended. Found by the check of the promises, with
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** As first written it forgave every run on a full volume. It now takes `--exports` too, as
+[a review](../reviews/changed-tests-appends-and-locks.md) asked. No run in CI has both.

@@ -16,4 +16,5 @@ the daemon mounts.
 
 **Cost.** That host's guests lose their disks until a repair, also if the new space was never used.
 
-**Attacks.** None yet.
+**Attacks.** Only its tests were run, with and without the fix, and the change was read. The copy must agree in id, features and size,
+as it had to before the change that is undone.

@@ -17,4 +17,6 @@ resumes the source after a restart, and the target must be refused.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The first case passes, after a kill and after a restart. But a tester found a start of the rings that leaves no note, as it
+left none before: a paused source that got `cont` while its host was fenced, and was then resumed. Its left-over target was served, and
+overwrote what it had fsynced. With `cont` after the resume that target was refused.

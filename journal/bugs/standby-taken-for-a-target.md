@@ -16,4 +16,6 @@ standby that was migrated to its host, and has not written there, still looks li
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** The rule had also stopped one source of a migration within a host, with no locks: one that had started under a writer and
+only read. After this fix its `cont` overwrote what its target had fsynced. So did a source that had written, or had started on a free
+image, which that rule never covered. The sentence of P4 on a QEMU that opened a held image does not allow for a standby.

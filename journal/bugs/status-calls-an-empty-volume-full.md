@@ -13,4 +13,5 @@ again, and the counts wrapped.
 
 **Cost.** Such a page is read twice.
 
-**Attacks.** None yet.
+**Attacks.** `ls` ran 874 times beside two hosts that wrote, truncated and deleted their files. No file was given more than 16 MiB, with
+8 MiB written. That is too few runs to have met the old fault by chance; the test holds the read to show it.

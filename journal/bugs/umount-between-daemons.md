@@ -16,4 +16,5 @@ or withdraws it.
 **Cost.** The mount is free about a millisecond later after the last guest. If that ends while there is no daemon, it is busy
 until the next has started, or the keeper gives up.
 
-**Attacks.** None yet.
+**Attacks.** `umount` straight after `unexport --force` succeeded 20 times in 20, for files and sockets, also after a kill or a restart, and
+if the guest had ended with no daemon. A stop under a guest still unmounted, and the next mount worked.
