@@ -23,7 +23,8 @@ Result<ExportRecord> parse_record(const std::string& text) try {
                                   {json.value("known_at_arrival", uint32_t(0))}},
                       .write_count = json.at("write_count"),
                       .refusal = json.at("refusal"),
-                      .writes_through = json.at("writes_through")};
+                      .writes_through = json.at("writes_through"),
+                      .owes_note = json.value("owes_note", false)};
   ASSIGN(record.options, parse_options(json));
   const uint16_t connection = record.connection.value;
   if (record.options.is_file && (connection == 0 || connection >= fuse::max_connections)) {
@@ -125,7 +126,8 @@ Status save_record(SavedState& saved, const ExportRecord& record) {
                {"known_at_arrival", record.arrival.last_known.value},
                {"write_count", record.write_count},
                {"refusal", record.refusal},
-               {"writes_through", record.writes_through}});
+               {"writes_through", record.writes_through},
+               {"owes_note", record.owes_note}});
   if (record.token) json["token"] = atsfs::save(*record.token);
   const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace);
   return saved.records(RecordKind::exports).save(name_of_record(record.options.path), text);

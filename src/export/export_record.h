@@ -37,6 +37,7 @@ struct ExportRecord {
   uint32_t write_count = 0;     // the image's, when it last handed over
   std::string refusal;          // why its requests fail
   bool writes_through = false;  // it may believe that the disk has no cache
+  bool owes_note = false;       // it ran on while its host was fenced, and no target can tell yet
 
   bool is_connected() const {
     return state != DiskState::idle && state != DiskState::dead_and_idle;

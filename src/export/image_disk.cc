@@ -125,7 +125,7 @@ Task<> ImageDisk::restore() {
 
   // At once, and not when the rings start: the guest may be paused.
   const Status status = co_await claim({RingState::running});
-  if (status) co_return;
+  if (status) co_return begin_owed_note();
   die(status.error());
   co_await close();
 }
@@ -136,6 +136,7 @@ Task<> ImageDisk::connect(Process guest) {
     record_.guest = guest;
     record_.token.reset();
     record_.writes_through = false;
+    record_.owes_note = false;
     notes_.begin_new_guest();
     flushed_changes_ = changes_;
     if (!record_.is_dead()) record_.refusal.clear();
@@ -168,6 +169,7 @@ Task<> ImageDisk::close() {
   if (record_.state == serving) hold_->handle().strand();
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
+  co_await noting_.wait_until_fewer_than(1);
   co_await closing->close();
 }
 
@@ -242,15 +244,18 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
       is_among(host_.saved_state().census(), record_.guest)) {
     refuse({Code::superseded, "the run directory is an older copy, and does not know this guest"});
   }
+  if (record_.is_interrupted() && rings.state != RingState::running) owe_note();
   if (record_.fails_requests()) co_return true;
   if (record_.state == serving) {
     // Rings are marked so only after a claim, and no target is served that finds them so.
     if (rings.state == RingState::running) co_return true;
     if (!guard("paused_source_notes_running_on")) co_return true;
     const Status noted = co_await notes_.note_running_on(hold_->volume());
+    if (failed_with(noted, Code::fenced)) owe_note();
     if (!needs_a_new_tenure(noted)) co_return true;
     if (leaving_ || (failed_with(noted, Code::io) && waited < note_patience)) co_return false;
     const Stop stopped = co_await hand_over();
+    if (record_.is_interrupted()) owe_note();
     if (!stopped) co_return true;
   }
   // Asked before the claim, since the takeover may end just after that has failed.
@@ -315,6 +320,25 @@ Task<Status> ImageDisk::learn_notes() {
   co_return ok();
 }
 
+// It is left only after a resume, or a stale guest could cost a rightful one its target.
+void ImageDisk::owe_note() {
+  record_.owes_note = true;
+  save();
+}
+
+void ImageDisk::begin_owed_note() {
+  if (!record_.owes_note || record_.state != serving || noting_.running() > 0) return;
+  noting_.spawn(leave_owed_note());
+}
+
+Task<> ImageDisk::leave_owed_note() {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  if (!hold_ || hold_->volume().is_fenced()) co_return;
+  if (!co_await notes_.note_running_on(*volume)) co_return;
+  record_.owes_note = false;
+  save();
+}
+
 // A paused guest can be migrated with no further word to us.
 Task<Disk::Stop> ImageDisk::pause() {
   if (record_.state != serving) co_return std::nullopt;
@@ -364,7 +388,9 @@ Task<Status> ImageDisk::end_tenure() {
       !record_.is_dead()) {
     CO_TRY(co_await notes_.note_write_through(host_.volume(), true));
   }
+  co_await noting_.wait_until_fewer_than(1);  // or it could replace the note of the hand-over
   hold_->handle().hand_over();
+  record_.owes_note = false;  // its next write is in a new tenure
   record_.token = hold_->handle().token();
   record_.write_count = hold_->handle().write_mark().count;
   record_.enter(record_.is_dead() ? dead : released);
@@ -440,6 +466,7 @@ void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
     record_.enter(resume_refused);
   }
   save();
+  begin_owed_note();
   hold_may_end_.notify_all();
 }
 

@@ -6,10 +6,12 @@
 // - No request reaches the image unless the record says that this guest holds it.
 // - The record is saved before what it describes matters: a hold before its first request, and
 //   its end before the release.
+// - A guest that owes a note changes nothing.
 // - A refusal is for good, for the guest's memory no longer matches the disk. Only a resume lifts
 //   one, and only that of a guest which held the image when its host was fenced.
 #pragma once
 
+#include "base/task_group.h"
 #include "export/export_record.h"
 #include "export/image_hold.h"
 #include "export/image_notes.h"
@@ -71,6 +73,9 @@ class ImageDisk final : public Disk {
   Task<Status> claim(RingMark rings);
   Task<Status> begin_tenure(RingMark rings);
   Task<Status> learn_notes();
+  void owe_note();
+  void begin_owed_note();
+  Task<> leave_owed_note();
   Task<> report_no_cache_if_true();
   Task<Status> end_tenure();
   Task<Status> release_patiently();
@@ -90,6 +95,7 @@ class ImageDisk final : public Disk {
   GuestDisk guest_disk_{queue_};
   bool leaving_ = false;  // this daemon is, which is no state of the export
   Signal hold_may_end_{host_.loop()};
+  TaskGroup noting_{host_.loop()};  // at most one leave_owed_note()
   uint64_t changes_ = 0, flushed_changes_ = 0;
   Duration last_claim_{}, last_hand_over_{};
 };

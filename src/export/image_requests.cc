@@ -10,20 +10,30 @@ Status ImageDisk::admit() const {
 }
 
 Handle* ImageDisk::handle() {
-  return hold_ && record_.state == DiskState::serving ? &hold_->handle() : nullptr;
+  const bool is_served = hold_ && record_.state == DiskState::serving && !record_.owes_note;
+  return is_served ? &hold_->handle() : nullptr;
 }
 
 // It is made once, unless the export holds requests across a fence.
 Task<Status> ImageDisk::serve(GuestRequest& request) {
   const Operation operation = request.operation;
   const uint64_t asked = request.bytes;
+  const bool is_change = operation == Operation::write || operation == Operation::discard;
   for (;;) {
     while (record_.is_dead() && holds_requests()) co_await hold_may_end_.wait();
+    if (is_change && record_.owes_note) {
+      begin_owed_note();
+      co_await noting_.wait_until_fewer_than(1);
+      if (holds_requests()) continue;
+    }
     CO_TRY(admit());
+    if (is_change && record_.owes_note && !hold_->volume().is_fenced()) {
+      co_return fail(Code::io, "cannot leave a note for a migration's target");
+    }
     const uint64_t covered = changes_;
     Status status = co_await request.apply_to(hold_->handle());
     if (request.bytes < asked) status = fail(Code::io, "the image has shrunk under the guest");
-    if (operation == Operation::write || operation == Operation::discard) ++changes_;
+    if (is_change) ++changes_;
     if (operation == Operation::sync && status)
       flushed_changes_ = std::max(flushed_changes_, covered);
     // A failed flush must stay failed, in the next daemon too.

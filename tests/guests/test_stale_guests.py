@@ -961,6 +961,57 @@ def test_a_guest_that_is_resumed_during_its_migration_is_served_at_the_target(ca
     assert verdict(target.export) == "serving"
 
 
+def connected_target(fleet, **options):
+    target = fleet.target(fleet.lab.hosts[1], VHOST, **options)
+    wait_until(lambda: target.export()["state"] == "connected", "the target to connect", 120)
+    return target
+
+
+@pytest.mark.parametrize("options, is_restarted", [([], False), (["--hold"], True)])
+def test_a_source_that_goes_on_while_its_host_is_fenced_refuses_its_target(cast, options, is_restarted):
+    fleet, source = linux_guest(cast, export_options=options)
+    lab, host = fleet.lab, source.host
+    source.run(WRITE.format("A"))
+    target = connected_target(fleet, export_options=options)
+    source.qmp("stop")
+    source.migrate_to(target)
+    fence(lab, host)
+    source.qmp("cont")
+    if is_restarted:
+        host.kill_daemon().start()
+    lab.atsfs("resume", host.mount)
+    source.run(WRITE.format("B"))
+    source.kill()
+    target.qmp("cont")
+    assert verdict(target.export) == "refused"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_but_its_next_migration_is_served(cast, is_paused):
+    fleet, source = linux_guest(cast, export_options=["--hold"])
+    lab, host = fleet.lab, source.host
+    source.run(WRITE.format("A"))
+    source.qmp("stop")
+    assert "user.atsfs.ran_on" not in os.listxattr(host.mount / source.image)
+    fence(lab, host)
+    source.qmp("cont")
+    if is_paused:
+        lab.atsfs("resume", host.mount)
+        wait_until(lambda: "user.atsfs.ran_on" in os.listxattr(host.mount / source.image), "its note", 120)
+        target = connected_target(fleet)
+    else:
+        target = connected_target(fleet)
+        lab.atsfs("resume", host.mount)
+    source.run(WRITE.format("B"))
+    if is_paused:
+        source.qmp("stop")
+    source.migrate_to(target)
+    source.kill()
+    target.qmp("cont")
+    assert verdict(target.export) == "serving"
+    target.run(WRITE.format("C"))
+
+
 @pytest.mark.parametrize("runs_on", [False, True])
 def test_a_restart_is_no_resume_and_hides_none(cast, runs_on):
     fleet, source = linux_guest(cast)
