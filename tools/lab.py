@@ -15,7 +15,7 @@ import subprocess
 from pathlib import Path
 
 from lab_host import Host
-from processes import program
+from processes import program, wait_until
 from san import San
 
 
@@ -105,6 +105,13 @@ class Lab:
         if not result.stdout:
             raise RuntimeError(f"atsfs {command} printed nothing:\n{result.stderr}")
         return json.loads(result.stdout)
+
+    def wait_for_release(self, name, seconds=60):
+        """Of a file in the volume's root. The release follows the close."""
+        def is_free():
+            (file,) = (file for file in self.json("ls")["files"] if file["path"] == f"/{name}")
+            return file["holder"] is None
+        wait_until(is_free, f"the release of {name}", seconds)
 
     def check(self):
         """Raises unless the volume is consistent. Returns the report."""

@@ -1,7 +1,7 @@
 # Six tests failed on a noisy machine
 
 Faults of the tests. Mended. Found by CI on 6366beb, which kept the output of the first alone. The others were run again under load until
-they failed, so their causes are the ones that we could provoke, and CI's may have been others.
+they failed, so their causes are the ones that we could provoke, and CI's may have been others. But its record of the history was kept: no violation, and no copy.
 
 **How it showed,** **Cause** and **Fix.**
 
@@ -13,6 +13,10 @@ they failed, so their causes are the ones that we could provoke, and CI's may ha
 | `test_quick_run_fills_in_the_table[neighbours…]`, 1 in 4 | It asserts no speed, but the load counted what was due beyond 4,096 requests in flight as missed | In a quick run of `silent-path`, where that happened, it sends every request, and each must succeed |
 | `test_from_qualify_to_check`, 1 in 3 | The emulator took over the 120 s that a command is given to move the qualification's 300 MiB | That command has 600 s |
 | `test_an_operator_follows_the_guide`, not provoked | The same qualification took 366 of its 400 s under load, and the story was on its way to far more than its 1,500 s | The blocks that format have 900 s, and the 1,500 s count from the end of the set-up |
+
+Two more came to light later. The wait for a release looked at the first file of the volume, and not at its own. And
+`test_timed_fencing_is_caught_when_a_stall_outlasts_its_declared_delay` once had no write in the stall: a thread had started `atsfs handoff` 8 ms into it, and the child's
+close of an inherited image stopped every thread of that client until the stall's end. Those descriptors are now closed by the exec, which lets the parent go first.
 
 None of those limits stands for a promise. Two faults of the product came to light too: [`qualify`](qualify-blames-a-slow-link.md) and
 [`status`](status-blames-a-slow-lun.md) took slowness for silence.

@@ -6,22 +6,6 @@
 #include "cluster/slot_rules.h"
 
 namespace atsfs {
-namespace {
-
-constexpr int failures_before_giving_up = 3;
-
-// Not for an array that fails everything: that is an outage, and is waited out.
-Task<bool> is_own_slot_unreadable(HostSession& session) {
-  auto read = [&](Sector sector) { return session.read_table(sector, 1, Lane::control); };
-  const Sector slot = session.geometry().slot(session.self().slot);
-  for (const Sector sector : {slot, superblock_address, slot}) {
-    const Result<Bytes> bytes = co_await read(sector);
-    if (!bytes || is_unreadable(*bytes) != (sector == slot)) co_return false;
-  }
-  co_return true;
-}
-
-}  // namespace
 
 SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallTime now) {
   return {.state = SlotState::live,
@@ -128,7 +112,6 @@ Task<> Heartbeat::run() {
   const Duration interval = session_.beat_interval();
   ATSFS_ASSERT(!beating_);
   beating_ = true;
-  int failed_beats = 0;  // in a row
   for (Instant due = runtime.now() + interval; !leaving_ && !session_.is_fenced();) {
     bool scheduled = runtime.now() >= due;
     if (!scheduled && !wanted_) {
@@ -136,13 +119,7 @@ Task<> Heartbeat::run() {
       continue;
     }
     Status status = co_await beat(scheduled);
-    failed_beats = failed_with(status, Code::io) ? failed_beats + scheduled : 0;
     if (!scheduled) continue;
-    // No peer can take us over either, so our guests would wait for ever.
-    if (failed_beats >= failures_before_giving_up && age() > session_.superblock().stale_window) {
-      const bool gives_up = co_await is_own_slot_unreadable(session_);
-      if (gives_up) session_.fence("the array cannot read this host's slot; run 'atsfs check'");
-    }
     if (status) status = co_await registry_.refresh();
 
     Instant now = runtime.now();

@@ -82,15 +82,18 @@ void JournalledMap::commit(JournalRecord record, HeldRegion* region) {
   if (region) region->apply(record, last_record_);
 }
 
+// A release does without its record sooner than wait for room that may never come.
 Task<Status> JournalledMap::record_release() {
   Journal& journal = context_.journal;
   const Duration deadline = context_.deadline(context_.session.patience());
   while (journal.may_be_replayed(last_record_)) {
-    if (release_record_ > last_record_) co_return co_await journal.written(release_record_);
-    if (journal.has_room()) {
+    if (release_record_ <= last_record_ && journal.has_room())
       release_record_ = journal.append(JournalRecord::release_of(root().file.index));
-      co_return co_await journal.written(release_record_);
+    if (release_record_ > last_record_) {
+      const Status written = co_await journal.written(release_record_);
+      co_return failed_with(written, Code::no_space) ? ok() : written;
     }
+    if (journal.are_checkpoints_failing()) break;
     CO_TRY(co_await journal.wait_for_checkpoint(deadline));
   }
   co_return ok();

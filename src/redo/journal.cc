@@ -170,15 +170,16 @@ Task<Status> Journal::advance_tail(Mark mark) {
   if (used_pages() > session_.geometry().journal_capacity / 4) {
     CO_TRY(co_await heartbeat_.announce());
   }
-  are_checkpoints_failing_ = false;
+  checkpoint_failed_at_.reset();
   checkpointed_.notify_all();
   co_return ok();
 }
 
 Task<Status> Journal::wait_for_checkpoint(Duration deadline) {
   if (refusal_) CO_TRY(co_await written(end()));
-  const bool may_give_up = are_checkpoints_failing_ || !guard("write_outwaits_a_checkpoint");
-  if (may_give_up && heartbeat_.healthy_time() > deadline) {
+  const std::optional<Duration> failed_at =
+      guard("write_outwaits_a_checkpoint") ? checkpoint_failed_at_ : heartbeat_.healthy_time();
+  if (failed_at > deadline) {
     co_return fail(Code::not_ready, "checkpoints are not finishing; see this host's log");
   }
   reached("waited_for_checkpoint");

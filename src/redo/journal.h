@@ -48,9 +48,10 @@ class Journal {
   Mark mark();
   Task<Status> advance_tail(Mark mark);
   bool is_checkpointed() const { return heartbeat_.bulletin().journal_tail == end(); }
-  void note_failed_checkpoint() { are_checkpoints_failing_ = true; }
-  // For a writer that is out of room, here or in memory. Code::not_ready after the deadline, but
-  // only while checkpoints fail: one that waits for the array has no deadline (P8).
+  void note_failed_checkpoint() { checkpoint_failed_at_ = heartbeat_.healthy_time(); }
+  bool are_checkpoints_failing() const { return checkpoint_failed_at_.has_value(); }
+  // For a writer that is out of room, here or in memory. Code::not_ready once a checkpoint has
+  // failed after the deadline: one that waits for the array has no deadline (P8).
   Task<Status> wait_for_checkpoint(Duration deadline);
 
   uint64_t used_pages() const { return end() - heartbeat_.announced().journal_tail; }
@@ -81,7 +82,8 @@ class Journal {
   std::deque<Unwritten> unwritten_;  // from written_end_ on
   Sequence written_end_, sent_end_;
   SharedMark written_mark_;
-  bool last_is_open_ = false, checkpoint_wanted_ = false, are_checkpoints_failing_ = false;
+  bool last_is_open_ = false, checkpoint_wanted_ = false;
+  std::optional<Duration> checkpoint_failed_at_;  // in healthy time, unless one has worked since
   uint32_t batches_in_flight_ = 0;
   Attempt last_attempt_;
   std::optional<Refusal> refusal_;

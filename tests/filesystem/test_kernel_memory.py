@@ -49,13 +49,8 @@ def file(lab):
     """A new file of eight bytes, as the other host sees it."""
     path = lab.hosts[1].mount / f"file{next(_numbers)}"
     path.write_bytes(b"AAAAAAAA")
-    wait_for_release(lab, path)
+    lab.wait_for_release(path.name)  # a target that opened before that would be refused after a change
     return path
-
-
-def wait_for_release(lab, path):
-    """It follows the close. A target that opened before it would be refused after a change."""
-    wait_until(lambda: lab.json("ls", path)["files"][0]["holder"] is None, "the release")
 
 
 def overwrite(path, data, offset=0):
@@ -542,7 +537,7 @@ def test_a_seek_in_a_crowd_vouches_only_for_a_guest(make_lab, is_guest, outcome)
     lab = make_lab(hosts=2, size="4G", grace="60s", stale_window="60s")
     (host, peer), crowd = lab.hosts, 1010  # just short of the window, so that nobody sleeps
     (peer.mount / "file").write_bytes(b"AAAAAAAA")
-    wait_for_release(lab, peer.mount / "file")
+    lab.wait_for_release("file")
     with opened(host.mount / "file", os.O_RDWR | os.O_DIRECT) as descriptor, ThreadPoolExecutor(1) as thread:
         grow(peer.mount / "file")
         if is_guest:

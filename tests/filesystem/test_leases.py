@@ -12,6 +12,7 @@ import socketserver
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -22,7 +23,7 @@ from mounted import (
     QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, doomed, fails_with, opened, pattern,
     run, set_lock,
 )
-from processes import ROOT, program
+from processes import ROOT, program, wait_until
 
 
 def test_a_second_writer_is_refused_and_told_who_holds_the_image(pair, here, there):
@@ -294,3 +295,46 @@ def test_a_name_lets_no_copy_overwrite_a_running_guests_disk(pair, here, there):
         with fails_with(errno.EBUSY):
             os.open(there / "image", os.O_WRONLY | os.O_TRUNC)
         os.pwrite(guest, b"on", 7)
+
+
+def test_a_sound_image_is_released_while_another_keeps_the_journal_full(cast):
+    lab = cast.lab(hosts=1, format_options=["--journal-size", "4M"])
+    host, append = lab.hosts[0], "os.write(f, b'A' * 4096)"
+    bad, sound, busy = (cast.holder(host.mount / name).do(append) for name in ("bad", "sound", "busy"))
+    for page in lab.json("inspect", lab.url, "root", "/bad")["records"]:
+        lab.san.fault("medium-error", op="write", sectors=f"{page['sector']}+8")
+    try:
+        bad.do(append)
+        sound.do(append)
+        busy.begin(f"while True: {append}")
+        used = []
+
+        def is_full():
+            time.sleep(0.5)
+            counters = host.counters()
+            used.append(counters["journal_used_bytes"])
+            return used[-1] > counters["journal_bytes"] / 2 and used[-4:] == used[-1:] * 4
+
+        wait_until(is_full, "a full journal", 120)
+        sound.begin("os.close(f)")
+        lab.wait_for_release("sound", 40)
+    finally:
+        lab.san.clear()
+
+
+def test_nor_does_a_full_array_hold_up_a_release(cast):
+    """It takes no page of the journal, and the tail cannot pass the file's records."""
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    bad, writer = (cast.holder(host.mount / name).do("os.write(f, b'A')") for name in ("bad", "image"))
+    for page in lab.json("inspect", lab.url, "root", "/bad")["records"]:
+        lab.san.fault("medium-error", op="write", sectors=f"{page['sector']}+8")
+    table = lab.json("inspect", lab.url, "lease", "/image")["records"][0]["sector"] - 2
+    try:
+        bad.do("os.write(f, b'B')")
+        writer.do("os.write(f, b'B')")
+        lab.san.fault("no-space", op="write", sectors=f"0+{table}")
+        writer.begin("os.close(f)")
+        lab.wait_for_release("image", 40)
+    finally:
+        lab.san.clear()

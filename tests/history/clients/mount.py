@@ -38,7 +38,8 @@ def file_id(path):
 
 
 def run_atsfs(*arguments):
-    done = subprocess.run([program("atsfs"), *arguments], capture_output=True, text=True)
+    # A close in the child can wait out a stall. Before its exec, that would stop all of our threads.
+    done = subprocess.run([program("atsfs"), *arguments], capture_output=True, text=True, close_fds=False)
     if done.returncode != 0:
         for code in (errno.ENOENT, errno.ENOSPC):
             if os.strerror(code) in done.stderr:

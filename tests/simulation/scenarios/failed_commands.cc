@@ -85,10 +85,7 @@ SCENARIO(half_a_zeroing_does_not_outlive_the_region) {
 }
 
 // Heartbeats carry FUA, so they go on, and the host's patience runs out.
-SCENARIO(a_full_journal_outwaits_a_stall_of_flushes) {
-  Stage stage(small_cluster(seed, 1));
-  CheckedFile& image = stage.create(0, "image");
-  stage.populate(image, 0, 1);
+void fill_the_journal_in_a_stall_of_flushes(Stage& stage, CheckedFile& image) {
   stage.faults.hinder(stage.life(0), {hold_inside, {.operations = {Operation::flush}}, 90s});
   const Duration began = stage.cluster.world().elapsed();
   for (uint64_t page = 0; page < 2 * stage.cluster.geometry().journal_capacity; ++page) {
@@ -96,6 +93,35 @@ SCENARIO(a_full_journal_outwaits_a_stall_of_flushes) {
   }
   require(stage.cluster.world().elapsed() > began + 80s, "progress", "the journal never filled");
   stage.finish();
+}
+
+SCENARIO(a_full_journal_outwaits_a_stall_of_flushes) {
+  Stage stage(small_cluster(seed, 1));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  fill_the_journal_in_a_stall_of_flushes(stage, image);
+}
+
+SCENARIO(so_it_does_after_a_checkpoint_that_failed) {
+  Stage stage(small_cluster(seed, 1));
+  CheckedFile& image = stage.create(0, "image");
+  stage.populate(image, 0, 1);
+  stage.cluster.run_for(3s);
+  stage.must(image.truncate(2 * block_bytes));
+  stage.referee.note_failing_commands();
+  const Geometry& geometry = stage.cluster.geometry();
+  int failures = 0;
+  stage.cluster.intercept = [&](Life&, const san::CommandView& command) -> san::Treatment {
+    const bool writes_a_root = command.operation == Operation::write &&
+                               command.ranges.front().first >= geometry.root_table.value &&
+                               command.ranges.front().first < geometry.directory_table.value;
+    if (!writes_a_root) return {};
+    ++failures;
+    return {medium_error};
+  };
+  stage.wait_until([&] { return failures == 2; }, "the checkpoint fails");
+  stage.cluster.intercept = nullptr;
+  fill_the_journal_in_a_stall_of_flushes(stage, image);
 }
 
 SCENARIO(half_a_scrub_does_not_outlive_the_lease) {
