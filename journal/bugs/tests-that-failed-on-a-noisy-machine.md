@@ -17,6 +17,8 @@ they failed, so their causes are the ones that we could provoke, and CI's may ha
 Two more came to light later. The wait for a release looked at the first file of the volume, and not at its own. And
 `test_timed_fencing_is_caught_when_a_stall_outlasts_its_declared_delay` once had no write in the stall: a thread had started `atsfs handoff` 8 ms into it, and the child's
 close of an inherited image stopped every thread of that client until the stall's end. Those descriptors are now closed by the exec, which lets the parent go first.
+And `test_host_fails_during_a_handoff[releasing…]` once waited in vain for the answer to `migrate-continue`, while the test itself stalled the release that follows. By
+reading, QEMU can get there before it answers. That step now waits only for the stalled command.
 
 None of those limits stands for a promise. Two faults of the product came to light too: [`qualify`](qualify-blames-a-slow-link.md) and
 [`status`](status-blames-a-slow-lun.md) took slowness for silence.

@@ -95,7 +95,6 @@ class Users {
     if (writer.token.program == Program::qemu_img) return;  // it may only resize the disk
     for (User& user : users_) {
       const bool is_left_over = !user.is_suspended && user.token.is_yet_to_arrive() &&
-                                user.token.program != Program::guest &&
                                 user.token.process != writer.token.process &&
                                 disk.carried_on.is_anothers(tenure, user.token.opened_during);
       if (is_left_over) user.amend([](Token& next) { next.stage = Stage::superseded; });

@@ -321,13 +321,11 @@ Task<Status> refuse_a_trial(HostSession& session) {
 // Another format may have come and gone since the first look, and cleared its mark. And a host may
 // have mounted, above all while we outwaited another format.
 Task<Status> set_mark(HostSession& session, FormatMark& mark, const FirstLook& look,
-                      const OldHosts& hosts, bool has_key, bool force) {
+                      const OldHosts& hosts, bool force) {
   CO_ASSIGN(const bool is_set, co_await mark.set());
   if (!is_set) co_return taken_meanwhile();
   Status is_free = co_await require_same_start(session, look);
-  if (is_free && (mark.was_anothers() || !has_key)) {
-    is_free = co_await require_same_slots(session, hosts);
-  }
+  if (is_free) is_free = co_await require_same_slots(session, hosts);
   if (is_free && !force) is_free = co_await refuse_a_trial(session);
   if (!is_free) (void)co_await mark.put_back();
   co_return is_free;
@@ -408,7 +406,7 @@ Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions optio
   if (options.has_no_rival) {
     CO_TRY(co_await replace_volume(session, own_key, *allowed, false));
   } else {
-    const Status marked = co_await set_mark(session, mark, look, *allowed, has_key, options.force);
+    const Status marked = co_await set_mark(session, mark, look, *allowed, options.force);
     if (!marked && has_key && !registered) (void)co_await device.release();
     if (!marked && has_key) (void)co_await device.unregister_key();
     CO_TRY(marked);

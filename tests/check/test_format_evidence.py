@@ -27,10 +27,10 @@ def test_a_stalled_format_spares_a_volume_with_timed_fencing(tmp_path):
         assert "another format has begun" in quick.stderr and slow.returncode == 0
 
 
-@pytest.mark.parametrize("has_a_rival", [False, True])
-def test_a_forced_format_spares_a_host_that_mounts_as_it_sets_its_mark(make_lab, has_a_rival):
-    lab = make_lab(hosts=0, size="1G", format_options=TIMED)
-    command = ["format", lab.url, *TIMED, "--force", "--skip-qualify"]
+@pytest.mark.parametrize("has_a_rival, fencing", [(False, TIMED), (True, TIMED), (False, [])])
+def test_a_forced_format_spares_a_host_that_mounts_as_it_sets_its_mark(make_lab, has_a_rival, fencing):
+    lab = make_lab(hosts=0, size="1G", format_options=fencing)
+    command = ["format", lab.url, *fencing, "--force", "--skip-qualify"]
 
     def stall_at_the_mark():
         stall = lab.san.fault("stall", op="compare_and_write", sectors=f"{MARK}+1", where="reply", count=1)

@@ -51,7 +51,10 @@ def migrate_as_far_as(step, source, target, san, lease):
         source.wait_for_migration("pre-switchover")
         if step == "stopped":
             return None
-        source.qmp("migrate-continue", {"state": "pre-switchover"})
+        if step == "releasing":  # it may be in the stall before it has answered
+            urge(source, "migrate-continue", {"state": "pre-switchover"})
+        else:
+            source.qmp("migrate-continue", {"state": "pre-switchover"})
     if step == "releasing":
         return san.wait_until_held()
     source.wait_for_migration("completed")

@@ -575,16 +575,22 @@ def test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_
     assert guest.writes("B", MiB)
 
 
-def test_a_standby_keeps_a_shared_disk_when_the_other_guest_is_started_again(cast):
+def test_a_source_that_began_under_a_writer_does_not_overwrite_its_target_on_one_host(cast):
     lab = cast.lab(hosts=1)
     here, = images(lab)
-    active = writing(cast.qemu(blockdev(here, locking="off")))
-    standby = cast.qemu(blockdev(here, locking="off"))
-    assert standby.reads("A", MiB)
-    active.quit()
-    wait_until_free(lab, here)
-    writing(cast.qemu(blockdev(here, locking="off")), "B")
-    assert standby.reads("B", MiB) and standby.writes("C", MiB)
+    disk = blockdev(here, locking="off")
+    earlier = writing(cast.qemu(disk))
+    source = cast.qemu(disk)
+    assert source.reads("A", MiB)
+    earlier.quit()
+    lab.wait_for_release("disk")
+    target = cast.target(disk)
+    assert source.migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 60)
+    writing(target, "B")
+    source.qmp("cont")
+    source.writes("C", MiB)
+    assert peek(here, MiB) == b"B"
 
 
 def test_a_guest_without_locks_is_not_resumed_over_a_write_on_its_own_host(cast):
