@@ -19,6 +19,8 @@ Two more came to light later. The wait for a release looked at the first file of
 close of an inherited image stopped every thread of that client until the stall's end. Those descriptors are now closed by the exec, which lets the parent go first.
 And `test_host_fails_during_a_handoff[releasing…]` once waited in vain for the answer to `migrate-continue`, while the test itself stalled the release that follows. By
 reading, QEMU can get there before it answers. That step now waits only for the stalled command.
+With its guard off, `test_a_cache_that_is_lost_without_its_notice_takes_no_write_with_it` once lost a heartbeat as well as its write, so the host fenced itself and the writer failed.
+That case alone now allows for it, and still demands that the write is lost.
 
 None of those limits stands for a promise. Two faults of the product came to light too: [`qualify`](qualify-blames-a-slow-link.md) and
 [`status`](status-blames-a-slow-lun.md) took slowness for silence.

@@ -569,7 +569,10 @@ def test_a_cache_that_is_lost_without_its_notice_takes_no_write_with_it(mounted,
     for disk in host.disks:  # as multipathd's checker does
         host.run(f"until sg_turs /dev/{disk}; do sleep 0.2; done")
 
-    host.run("kill -CONT $daemon; exec 3>&-; wait $writer")
+    status, output = host.attempt("kill -CONT $daemon; exec 3>&-; wait $writer")
+    if status != 0:  # with no FUA a heartbeat can be lost too, and that is noticed
+        assert without_guard and "gone back in time" in host.log(), output
+        host.wait_for_log("joined in slot", times=2)
     host.stop()
     stored = hashlib.md5((lab.add_host().mount / "image").read_bytes()).hexdigest()
     assert (stored == host.run("md5sum /tmp/data").split()[0]) == (not without_guard)
