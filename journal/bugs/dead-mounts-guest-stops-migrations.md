@@ -20,4 +20,4 @@ message. `test_a_guest_migrates_although_an_old_one_lives_on_a_dead_mount` is ex
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Its advice was followed in ten cases, and worked. But a socket's guest that had ended was counted and not listed, so the advice led nowhere.

@@ -12,4 +12,4 @@ Broken: P8. Fixed. Found by a tester.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** 53 rounds with no FUA, slow flushes, losses of the cache and restarts lost no data. The delays were not timed.

@@ -12,4 +12,4 @@ Broken: no promise, but a hole in the daemon would have been easier to use. Fixe
 
 **Cost.** Not measured.
 
-**Attacks.** None yet.
+**Attacks.** `readelf` shows the protections in the program.

@@ -12,4 +12,4 @@ Broken: that no guest goes on with an older copy of the run directory, or of the
 
 **Cost.** Availability: a daemon that finds no keeper [needs its System V memory](start-needs-system-v-memory.md) again.
 
-**Attacks.** None yet.
+**Attacks.** Eight mixes of a stop or a kill, the copy's age and a witness were tried. A directory from before the export [still hid a rollback](lost-run-directory-forgets-stale-guests.md).

@@ -16,4 +16,4 @@ without the fix. The adoption's raise has no test: no try showed zeros without i
 
 **Cost.** A read and a compare-and-write for each such scrub.
 
-**Attacks.** None yet.
+**Attacks.** 1,737 reads beside 119 kills and evictions got no zeros.
