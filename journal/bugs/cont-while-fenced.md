@@ -18,4 +18,4 @@ after it for the rightful ones.
 image's attributes are full, each write tries again and otherwise fails, until the guest is paused and continued. A target that started
 between the `cont` and the resume is refused, if the guest then comes to it paused.
 
-**Attacks.** None yet.
+**Attacks.** Between the `cont` and the resume came a second fence, an orderly restart, or another pause. The left-over target was refused each time.

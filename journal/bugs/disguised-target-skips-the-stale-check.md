@@ -12,4 +12,5 @@ Broken: that a guest whose memory is older than its disk never writes to it. Fix
 
 **Cost.** A look at the caller's command line for each open of a file whose lease lists a host, and one more read of the lease at a stranger's first lock of byte 100. While a stale guest lives, a rightful migration to a passed descriptor is refused only after its switchover.
 
-**Attacks.** None yet.
+**Attacks.** A target with a passed descriptor or another executable was started before its source's host was fenced or stopped, and a peer then wrote.
+In all twelve cases, with locks and without, that write stayed.

@@ -14,4 +14,5 @@ An empty directory is what every boot leaves, and nothing on the volume says tha
 
 **Cost.** Availability: after an older copy, any older QEMU on that machine keeps the host listed, until it ends or `--forget-lost-guests` is run.
 
-**Attacks.** None yet.
+**Attacks.** After an older copy, only its process's name shows a forgotten guest. One with `-name vm,process=web1` was migrated, and overwrote a newer disk.
+And a process named `qemu-pr-helper` kept the host listed although no guest lived, so a rightful target was refused, which started before this fix.

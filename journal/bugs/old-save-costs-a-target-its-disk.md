@@ -15,4 +15,4 @@ unreadable to earlier daemons, so the count is XORed into `cancelled_for`. Anoth
 **Cost.** The field's meaning is wider, and the same if no count was replaced. Otherwise an earlier daemon's name does not undo the cancellation.
 A name no longer undoes an earlier cancellation for another host as well. It can undo another host's by chance: once in 2^32, times the image's count of handoffs.
 
-**Attacks.** None yet.
+**Attacks.** Only by reading: cancellations for two hosts in turn, a name that is given twice, and a source that goes on between them. Nothing was found.

@@ -14,4 +14,6 @@ Not covered: the time until that host is back; a rollback to a lease whose last 
 
 **Cost.** A read, and perhaps a write, of each stopped guest's lease in each life. A small write to the run directory as a guest takes or gives up a disk. Availability: to replace a file whose writer's host is away takes `--forget-lost-guests`, even if that writer was no guest.
 
-**Attacks.** None yet.
+**Attacks.** A stopped guest was resumed after a restart and migrated three times, was resumed after `--forget-lost-guests`, and was migrated on from where it had arrived, with locks and without.
+`cp --force` replaced an image once its writer's host was back with no guest. But two stale guests were still migrated, and wrote. One followed a rollback to a snapshot that was taken as it ran, which is
+the case above. The other followed an upgrade, after a later guest of its own host had written: that hold passes for its own. So "hides none" in the guide says too much.

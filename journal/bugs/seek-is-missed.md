@@ -20,4 +20,4 @@ What remains has no test.
 
 **Cost.** A read and a compare-and-write at such a seek.
 
-**Attacks.** None yet.
+**Attacks.** Only by reading, which found nothing more. A stopped guest with no locks that had arrived by a migration could still be migrated on.

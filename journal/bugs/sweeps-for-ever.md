@@ -16,4 +16,4 @@ The doubling has no test, since we know of no other way to need it.
 
 **Cost.** One read for each such lease.
 
-**Attacks.** None yet.
+**Attacks.** Only by reading, which found nothing.

@@ -17,4 +17,4 @@ With real daemons of the two versions the reset now comes, either way round.
 can be reset once for what that other owed, as before the locks named the LUN. After a way back, the next upgrade can
 repeat a reset. Where two LUNs' holders share an address, either can clear the marks that an older program would read.
 
-**Attacks.** None yet.
+**Attacks.** Only by reading, which found nothing beyond those costs.
