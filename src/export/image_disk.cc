@@ -166,7 +166,10 @@ Task<> ImageDisk::disconnect() {
 Task<> ImageDisk::close() {
   if (!hold_) co_return;
   if (record_.state == serving && has_unflushed_writes()) (void)co_await sync();
-  if (record_.state == serving) hold_->handle().strand();
+  if (record_.state == serving) {
+    hold_->handle().set_process(record_.guest);  // or it would count as living for ever
+    hold_->handle().strand();
+  }
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
   co_await noting_.wait_until_fewer_than(1);

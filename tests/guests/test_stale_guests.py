@@ -1105,3 +1105,20 @@ def test_a_host_with_an_older_run_directory_does_not_vouch_for_its_guests(cast):
     assert cast.target(blockdev(there)).status() == "ended"
     lab.atsfs("handoff", there, "--forget-lost-guests")
     assert cast.target(blockdev(there)).status() == "inmigrate"
+
+
+def test_a_guest_that_was_forced_off_stops_no_migration_once_it_has_ended(cast):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    guest = cast.fleet(lab).boot(host, VHOST)
+    guest.run(WRITE.format("A"))
+    lab.atsfs("unexport", here, "--force")
+    guest.kill()
+    lab.wait_for_release("disk")
+    source = writing(cast.qemu(blockdev(there)), "B")
+
+    def start_a_target():
+        target = cast.target(blockdev(here))
+        return target.status() == "inmigrate" and target
+
+    assert source.migrates_to(wait_until(start_a_target, "a target to start", 60))

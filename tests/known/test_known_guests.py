@@ -264,3 +264,30 @@ def test_a_standby_keeps_a_shared_disk_when_the_other_guest_is_started_again(cas
     lab.wait_for_release("disk")
     writing(cast.qemu(blockdev(here, locking="off")), "B")
     expect(standby.reads("B", MiB) and standby.writes("C", MiB), "the standby has lost its disk")
+
+
+@known_issue("the older lease names the same hold")
+def test_a_guest_is_not_migrated_over_a_snapshot_that_was_taken_as_it_ran(cast):
+    lab = cast.lab(size="1G", stale_window="6s")
+    (host, peer), (here, there) = lab.hosts, images(lab)
+    lun, snapshot = lab.san.directory / "lun", lab.directory / "snapshot"
+    guest = writing(cast.qemu(blockdev(here)))
+    for each in lab.hosts:
+        each.pause()
+    run("cp", "-a", "--sparse=always", lun, snapshot)
+    for each in lab.hosts:
+        each.resume()
+    writing(guest, "B")
+    lab.stop_hosts()
+    lab.san.stop()
+    shutil.rmtree(lun)
+    run("cp", "-a", "--sparse=always", snapshot, lun)
+    lab.san.start()
+    peer.start()
+    host.start()
+    wait_until(lambda: lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["fields"]["stranded"], "the listing")
+    assert peek(there, MiB) == b"A"
+    target = cast.target(blockdev(there))
+    runs = (target.status() == "inmigrate" and guest.migrates_to(target)
+            and comes_true(lambda: target.status() == "running", 10))
+    expect(not (runs and target.writes("C", 2 * MiB)), "it runs on an older disk")

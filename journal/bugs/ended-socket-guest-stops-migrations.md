@@ -1,0 +1,16 @@
+# A socket's guest that had ended kept its image from migrating
+
+A wrong refusal. Fixed. Found by two testers.
+
+**How it showed.** A guest was ended after `unexport --force`, or killed with a write out just before a plain `unexport`. From then on every target on the mount got `EBUSY`
+for that image, while `atsfs status` on its old host listed nobody.
+
+**Cause.** The token that said so named no process, and an unknown process counts as living.
+
+**Fix.** It names the guest. A living one that has a second socket is dropped from that list, but [stays in another](restart-forgets-a-forced-off-guest.md).
+
+**Test.** `test_a_guest_that_was_forced_off_stops_no_migration_once_it_has_ended`. Without the fix no target starts.
+
+**Cost.** None.
+
+**Attacks.** None yet.
