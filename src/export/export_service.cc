@@ -93,12 +93,12 @@ class ExportService final : public Service {
   }
 
  private:
-  // Only a guest that has reset the disk can be.
+  // Only a guest that has reset the disk can be. An idle export may remember it from before.
   bool is_served_again(Process guest, FileId file) const {
     return std::ranges::any_of(disks(), [&](const ImageDisk* disk) {
       const ExportRecord& record = disk->record();
-      return record.guest == guest && record.options.file == file && record.token &&
-             !record.fails_requests() && !disk->is_leaving();
+      return record.guest == guest && record.options.file == file &&
+             record.state == DiskState::serving && !disk->is_leaving();
     });
   }
 

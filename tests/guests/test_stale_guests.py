@@ -846,7 +846,7 @@ def test_such_a_guest_counts_as_stopped_until_it_has_reset_its_disk(cast):
     lab.atsfs("unexport", host.mount / "disk", "--force")
     assert stopped_guests(host) == [guest.process.pid]
     lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
-    assert guest.ask("FrontEnd('socket').writes(b'B')")
+    assert guest.do("again = FrontEnd('socket')").ask("again.writes(b'B')")
     assert stopped_guests(host) == []
     wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the disk to be unplugged", 120)
     lab.atsfs("unexport", host.mount / "disk")
@@ -1122,3 +1122,14 @@ def test_a_guest_that_was_forced_off_stops_no_migration_once_it_has_ended(cast):
         return target.status() == "inmigrate" and target
 
     assert source.migrates_to(wait_until(start_a_target, "a target to start", 60))
+
+
+def test_an_idle_export_does_not_hide_a_guest_that_was_forced_off(cast):
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    guest = bare_guest(cast, lab).do("del disk")
+    wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the first export to be idle")
+    lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "again")
+    assert guest.do("disk = FrontEnd('again')").ask("disk.writes(b'B')")
+    lab.atsfs("unexport", host.mount / "disk", "--socket", host.directory / "again", "--force")
+    assert stopped_guests(host) == [guest.process.pid]
