@@ -11,8 +11,9 @@ for that image, while `atsfs status` on its old host listed nobody.
 
 **Test.** `test_a_guest_that_was_forced_off_stops_no_migration_once_it_has_ended`. Without the fix no target starts.
 
-**Cost.** A guest that was forced off, resets its disk and gives it up again within a second may count as stopped until it ends.
+**Cost.** None.
 
 **Attacks.** A living guest with a second socket was refused in 14 of 14 runs, across restarts and a fence, and 4 rightful migrations worked. But an idle export of the same image
-hid a guest from the other list, which then overwrote a newer disk; after a restart it had done so before this fix too. Now only an export that serves it counts.
+hid a guest from the other list, which then overwrote a newer disk; after a restart it had done so before this fix too. Now it leaves that list only as an export begins to serve it,
+which a second tester asked for: to look for a serving export once a second missed a short visit. Nobody has attacked that last form.
 `test_an_idle_export_does_not_hide_a_guest_that_was_forced_off` finds no stopped guest without that.

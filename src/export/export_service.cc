@@ -77,11 +77,9 @@ class ExportService final : public Service {
     auto refuse = [](const std::shared_ptr<Volume>&) -> Result<Handle*> {
       return fail(Code::superseded, "this guest's export was ended under it");
     };
-    for (const auto& [guest, files] : std::map(forced_off_.of_living_guests())) {
+    for (const auto& [guest, files] : forced_off_.of_living_guests()) {
       for (FileId file : files) {
-        if (is_served_again(guest, file)) {
-          forced_off_.remove(guest, file);
-        } else if (guard("forced_off_guest_is_stopped")) {
+        if (guard("forced_off_guest_is_stopped")) {
           stopped.push_back({.process = guest,
                              .file = file,
                              .is_suspended = false,
@@ -93,15 +91,6 @@ class ExportService final : public Service {
   }
 
  private:
-  // Only a guest that has reset the disk can be. An idle export may remember it from before.
-  bool is_served_again(Process guest, FileId file) const {
-    return std::ranges::any_of(disks(), [&](const ImageDisk* disk) {
-      const ExportRecord& record = disk->record();
-      return record.guest == guest && record.options.file == file &&
-             record.state == DiskState::serving && !disk->is_leaving();
-    });
-  }
-
   std::vector<ImageDisk*> disks() const {
     std::vector<ImageDisk*> disks;
     for (const auto& [path, served] : exports_) {
@@ -112,7 +101,7 @@ class ExportService final : public Service {
 
   std::unique_ptr<Export> make(ExportRecord record) {
     if (!record.options.is_file)
-      return std::make_unique<SocketExport>(host_, std::move(record), unexported_);
+      return std::make_unique<SocketExport>(host_, std::move(record), unexported_, forced_off_);
     return std::make_unique<FileExport>(host_, files_, std::move(record),
                                         [this] { erasing_.spawn(erase_unmounted()); });
   }

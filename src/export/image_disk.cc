@@ -75,9 +75,11 @@ Stamps stamps_of(const Volume& volume) {
 
 }  // namespace
 
-ImageDisk::ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& unexported)
+ImageDisk::ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& unexported,
+                     fuse::GuestFiles& forced_off)
     : host_(host),
       unexported_(unexported),
+      forced_off_(forced_off),
       record_(std::move(record)),
       notes_(host.loop(), record_.options.file, name(), is_read_only()),
       queue_(host.workers(), host.activity().meter(record_.options.file)) {}
@@ -313,6 +315,7 @@ Task<Status> ImageDisk::begin_tenure(RingMark rings) {
   holding.enter(serving);
   CO_TRY(save_record(host_.saved_state(), holding));
   record_ = std::move(holding);
+  forced_off_.remove(record_.guest, record_.options.file);  // it has reset the disk
   co_return ok();
 }
 

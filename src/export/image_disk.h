@@ -22,8 +22,10 @@ namespace atsfs::vhost {
 
 class ImageDisk final : public Disk {
  public:
-  // `unexported` has the guests that have outlived an export of theirs.
-  ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& unexported);
+  // `unexported` has the guests that have outlived an export of theirs, and `forced_off` those that
+  // count as stopped for that until they are served again.
+  ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& unexported,
+            fuse::GuestFiles& forced_off);
 
   const ExportRecord& record() const { return record_; }
   Json describe() const;
@@ -88,6 +90,7 @@ class ImageDisk final : public Disk {
 
   Host& host_;
   const fuse::GuestFiles& unexported_;
+  fuse::GuestFiles& forced_off_;
   ExportRecord record_;
   ImageNotes notes_;
   std::unique_ptr<ImageHold> hold_;

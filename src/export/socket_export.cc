@@ -14,13 +14,14 @@ constexpr Duration longest_wait_for_a_peer = 2s;
 
 }  // namespace
 
-SocketExport::SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported)
+SocketExport::SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported,
+                           fuse::GuestFiles& forced_off)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
       workers_(host.workers()),
       fd_store_(host.saved_state().descriptors()),
       owner_(hash_of_path(record.options.path)),
-      disk_(host, std::move(record), unexported) {}
+      disk_(host, std::move(record), unexported, forced_off) {}
 
 Task<Status> SocketExport::start(Origin origin) {
   if (const Status listening = listen(); !listening) {

@@ -9,7 +9,8 @@ namespace atsfs::vhost {
 
 class SocketExport final : public Export {
  public:
-  SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported);
+  SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported,
+               fuse::GuestFiles& forced_off);
 
   const ExportOptions& options() const override { return disk_.record().options; }
   Task<Status> start(Origin origin) override;

@@ -846,7 +846,7 @@ def test_such_a_guest_counts_as_stopped_until_it_has_reset_its_disk(cast):
     lab.atsfs("unexport", host.mount / "disk", "--force")
     assert stopped_guests(host) == [guest.process.pid]
     lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
-    assert guest.do("again = FrontEnd('socket')").ask("again.writes(b'B')")
+    assert guest.ask("FrontEnd('socket').writes(b'B')")
     assert stopped_guests(host) == []
     wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the disk to be unplugged", 120)
     lab.atsfs("unexport", host.mount / "disk")
