@@ -233,7 +233,9 @@ bool Daemon::announce_stopped_guests() {
   }
   if (mount_) list_stopped_guests(*mount_, guests);
   std::erase_if(volume()->stranded_guests(), [this](const Token& token) {
-    return !is_alive(token.process) || is_exported_to(token.process);
+    // A socket's guest, whose program is unknown, may be served through another of its devices.
+    return !is_alive(token.process) ||
+           (token.program != Program::unknown && is_exported_to(token.process));
   });
   for (const Token& token : volume()->stranded_guests()) files.push_back(token.file);
   const bool is_announced =

@@ -1133,3 +1133,14 @@ def test_an_idle_export_does_not_hide_a_guest_that_was_forced_off(cast):
     assert guest.do("disk = FrontEnd('again')").ask("disk.writes(b'B')")
     lab.atsfs("unexport", host.mount / "disk", "--socket", host.directory / "again", "--force")
     assert stopped_guests(host) == [guest.process.pid]
+
+
+def test_nor_does_a_visit_through_another_device(cast):
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    guest = bare_guest(cast, lab)
+    lab.atsfs("unexport", host.mount / "disk", "--force")
+    lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "again")
+    assert guest.do("other = FrontEnd('again')").ask("other.writes(b'B')")
+    time.sleep(4)  # in which its host might say that it has no such guest
+    assert lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["fields"]["stranded"]
