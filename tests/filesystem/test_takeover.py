@@ -265,8 +265,9 @@ def test_a_lost_reservation_stops_every_host_until_the_operator_restores_it(make
 
 @known_issue("a host whose slot cannot be read neither fences itself nor is taken over")
 def test_a_host_whose_slot_cannot_be_read_answers_its_guests(make_lab):
-    lab = make_lab(hosts=2, stale_window=SHORT_WINDOW)
+    lab = make_lab(hosts=1, stale_window=SHORT_WINDOW)
     host = lab.hosts[0]
+    lab.add_host()  # afterwards: a peer that has never read the slot removes its key as a stranger's
     with doomed(host.mount / "image") as image, ThreadPoolExecutor(1) as threads:
         write_and_sync(image, "saved", blocks=1)
         slot = lab.json("inspect", lab.url, "slot", host.name)["records"][0]["sector"]

@@ -1,5 +1,6 @@
 """Open bugs in what ordinary programs see: data, times, names and locks."""
 
+import itertools
 import os
 import signal
 import time
@@ -9,6 +10,7 @@ from cast import outcome
 
 from known_issues import expect, known_issue
 from mounted import MiB, allocated
+from processes import wait_until
 
 LAG_SECONDS = 2
 SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
@@ -79,12 +81,19 @@ def test_sendfile_on_a_stopped_host_gives_no_old_bytes(cast):
     writer = cast.holder(peer.mount / "file").do(SAVE.format("A"))
     reader = cast.holder(host.mount / "file", "os.O_RDONLY").do("near, far = socket.socketpair()")
     send = "answer = far.recv(os.sendfile(near.fileno(), f, 0, 1))"
-    assert outcome(reader, send, seconds=60) == b"A"
-    for process in (host.pid, *host.keepers()):
-        os.kill(process, signal.SIGSTOP)
-    writer.do(SAVE.format("B"))
-    time.sleep(LAG_SECONDS + 1)
-    expect(outcome(reader, send, seconds=3) != b"A", "it sent what a peer has overwritten")
+    processes = host.pid, *host.keepers()
+    for old, new in itertools.pairwise("ABCDEF"):  # the page may be dropped just before the stop
+        wait_until(lambda: outcome(reader, send, seconds=60) == old.encode(), "the page to be cached")
+        for process in processes:
+            os.kill(process, signal.SIGSTOP)
+        writer.do(SAVE.format(new))
+        time.sleep(LAG_SECONDS + 1)
+        sent = outcome(reader, send, seconds=3)
+        expect(sent != old.encode(), "it sent what a peer has overwritten")
+        for process in processes:
+            os.kill(process, signal.SIGCONT)
+        if sent == "no answer":
+            reader.answer()
 
 
 @known_issue("the kernel holds a file's lock for a write that waits for space")
