@@ -36,7 +36,7 @@ def remove_witness(run_directory):
     with contextlib.suppress(OSError, struct.error):
         [segment] = struct.unpack_from("i", Path(run_directory, "lock").read_bytes(), 16)
         rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
-        if any(row[:4] == ["0", str(segment), "600", "16"] for row in rows):
+        if any(row[1:4] == [str(segment), "600", "16"] for row in rows):
             subprocess.run(["ipcrm", "--shmem-id", str(segment)], capture_output=True)
 
 

@@ -212,7 +212,8 @@ bool Daemon::may_have_forgotten_a_guest() {
                 [](Process process) { return !is_alive(process) || !is_qemu(process); });
   if (is_first && !unaccounted_->empty()) {
     spdlog::warn(
-        "the run directory was an older copy, so this host counts as having stopped guests until "
+        "the run directory was lost or put back, so this host counts as having stopped guests "
+        "until "
         "every QEMU from before that has ended");
   }
   return !unaccounted_->empty();

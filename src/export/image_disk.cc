@@ -247,7 +247,7 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   }
   if (!has_run_here && rings.state != RingState::unused &&
       is_among(host_.saved_state().census(), record_.guest)) {
-    refuse({Code::superseded, "the run directory is an older copy, and does not know this guest"});
+    refuse({Code::superseded, "the run directory was lost or put back, and forgot this guest"});
   }
   if (record_.is_interrupted() && rings.state != RingState::running) owe_note();
   if (record_.fails_requests()) co_return true;

@@ -40,6 +40,18 @@ std::shared_ptr<Witness> attach(int segment) {
   return {static_cast<Witness*>(place), shmdt};
 }
 
+// Null unless it is also that lock's.
+std::shared_ptr<Witness> attach_for(uint64_t machine_id, int segment) {
+  std::shared_ptr<Witness> witness = attach(segment);
+  return witness && witness->machine_id == machine_id ? witness : nullptr;
+}
+
+int segment_named_in(int lock) {
+  int segment = -1;
+  std::ignore = pread(lock, &segment, sizeof segment, witness_offset);
+  return segment;
+}
+
 bool lock_patiently(int descriptor) {
   for (int attempt = 0; attempt < 300; ++attempt) {
     if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return true;
@@ -81,6 +93,7 @@ Result<std::unique_ptr<HostLock>> HostLock::acquire(const std::filesystem::path&
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::string identity = fmt::format("{} {} {} {}", *token, boot, status.st_dev, status.st_ino);
   lock->machine_id_ = XXH3_64bits(identity.data(), identity.size()) | 1;
+  lock->witness_key_ = key_t(XXH3_64bits(path.data(), path.size()) | 1);
   return lock;
 }
 
@@ -95,24 +108,33 @@ Status HostLock::set_saved_version(uint64_t version) {
   return fail_with_errno(Code::io, "cannot write to the run directory");
 }
 
+// A stranger's segment with that key counts too, since it would have kept ours from having it.
+bool HostLock::may_replace_a_lost_one() const {
+  return !attach_for(machine_id_, segment_named_in(descriptor_)) && shmget(witness_key_, 0, 0) >= 0;
+}
+
 Result<std::shared_ptr<uint64_t>> HostLock::attach_witness() {
-  int segment = -1;
-  std::ignore = pread(descriptor_, &segment, sizeof segment, witness_offset);
-  std::shared_ptr<Witness> witness = attach(segment);
-  if (!witness || witness->machine_id != machine_id_) {
-    segment = shmget(IPC_PRIVATE, sizeof(Witness), 0600);
-    witness = segment < 0 ? nullptr : attach(segment);
-    if (!witness) {
-      return fail_with_errno(Code::io, "cannot make System V shared memory (see 'ipcs -m')");
-    }
-    witness->machine_id = machine_id_;
-    ATSFS_ASSERT(getrandom(&witness->word, sizeof witness->word, 0) == sizeof witness->word);
-    if (pwrite(descriptor_, &segment, sizeof segment, witness_offset) != sizeof segment) {
-      const auto failure = fail_with_errno(Code::io, "cannot write to the run directory");
-      shmctl(segment, IPC_RMID, nullptr);
-      return failure;
-    }
+  const int named = segment_named_in(descriptor_), keyed = shmget(witness_key_, 0, 0);
+  const std::shared_ptr<Witness> found = attach_for(machine_id_, named);
+  if (found && named == keyed) return std::shared_ptr<uint64_t>(found, &found->word);
+
+  if (attach(keyed)) shmctl(keyed, IPC_RMID, nullptr);
+  int segment = shmget(witness_key_, sizeof(Witness), IPC_CREAT | IPC_EXCL | 0600);
+  if (segment < 0 && found) return std::shared_ptr<uint64_t>(found, &found->word);
+  if (segment < 0) segment = shmget(IPC_PRIVATE, sizeof(Witness), 0600);
+  const std::shared_ptr<Witness> witness = attach(segment);
+  if (!witness) {
+    return fail_with_errno(Code::io, "cannot make System V shared memory (see 'ipcs -m')");
   }
+  witness->machine_id = machine_id_;
+  ATSFS_ASSERT(getrandom(&witness->word, sizeof witness->word, 0) == sizeof witness->word);
+  if (found) witness->word = found->word;  // an older version gave it no key
+  if (pwrite(descriptor_, &segment, sizeof segment, witness_offset) != sizeof segment) {
+    const auto failure = fail_with_errno(Code::io, "cannot write to the run directory");
+    shmctl(segment, IPC_RMID, nullptr);
+    return failure;
+  }
+  if (found) shmctl(named, IPC_RMID, nullptr);
   return std::shared_ptr<uint64_t>(witness, &witness->word);
 }
 

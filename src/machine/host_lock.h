@@ -5,6 +5,8 @@
 // cloned machine, a container or a reboot gives another id, and so waits like any other host.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <memory>
 
@@ -32,12 +34,16 @@ class HostLock {
   // A word that each holder of this lock leaves to the next. It is in System V shared memory, so no
   // file that is put back takes it along. If it has been lost, it starts at random.
   Result<std::shared_ptr<uint64_t>> attach_witness();
+  // Since the last boot, another lock has had this path: the witness's key follows from that, and
+  // so outlasts the directory. Ask before attach_witness(), which removes the evidence.
+  bool may_replace_a_lost_one() const;
 
  private:
   explicit HostLock(int descriptor) : descriptor_(descriptor) {}
 
   int descriptor_;
   uint64_t machine_id_ = 0;
+  key_t witness_key_ = 0;
 };
 
 }  // namespace atsfs

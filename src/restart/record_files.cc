@@ -39,7 +39,7 @@ Status RecordFiles::save(const std::string& name, std::string_view text) const {
   file << text;
   file.close();
   if (file && rename(draft.c_str(), path.c_str()) == 0) {
-    memory_->note_change();
+    if (memory_) memory_->note_change();
     return ok();
   }
   auto failure = fail_with_errno(Code::io, "cannot write {}", path.native());
@@ -49,7 +49,7 @@ Status RecordFiles::save(const std::string& name, std::string_view text) const {
 
 void RecordFiles::erase(const std::string& name) const {
   unlink((directory_ / name).c_str());
-  memory_->note_change();
+  if (memory_) memory_->note_change();
 }
 
 }  // namespace atsfs

@@ -14,7 +14,7 @@ namespace atsfs {
 
 class RecordFiles {
  public:
-  // Each change is noted in `memory`, which dates the whole run directory.
+  // Each change is noted in `memory`, if any, which dates the whole run directory.
   RecordFiles(std::filesystem::path directory, std::shared_ptr<LastingMemory> memory)
       : directory_(std::move(directory)), memory_(std::move(memory)) {}
 

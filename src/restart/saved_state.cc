@@ -63,25 +63,30 @@ Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::
                                                      HostLock& lock, StoredFds inherited) {
   std::unique_ptr<SavedState> state(new SavedState(loop, run_directory, std::move(inherited)));
   TRY(state->drop_files_of_another_version(lock));
+  if (lock.may_replace_a_lost_one()) {
+    spdlog::warn("{} has been removed or replaced since the last boot", run_directory.native());
+    state->save_a_census();
+  }
   ASSIGN(MappedMemory::Witnesses witnesses, find_witnesses(lock, state->descriptors_));
   ASSIGN(state->restart_record_,
          MappedMemory::open(run_directory / restart_record_file, std::move(witnesses)));
-  state->load_or_take_census();
+  if (state->restart_record_->was_an_older_copy()) state->save_a_census();
+  state->load_census();
   return state;
 }
 
-void SavedState::load_or_take_census() {
-  const RecordFiles kept = records(RecordKind::census);
-  if (!restart_record_->was_an_older_copy()) {
-    std::istringstream text(kept.load("latest"));
-    for (Process process; text >> process.id >> process.birth;) census_.push_back(process);
-    return;
-  }
+void SavedState::save_a_census() {
   census_ = take_census();
   std::string text;
   for (Process process : census_) text += fmt::format("{} {}\n", process.id, process.birth);
-  if (const Status saved = kept.save("latest", text); !saved)
+  if (const Status saved = records(RecordKind::census).save("latest", text); !saved)
     spdlog::error("the next daemon will trust the run directory: {}", saved.error().message);
+}
+
+void SavedState::load_census() {
+  if (!census_.empty()) return;
+  std::istringstream text(records(RecordKind::census).load("latest"));
+  for (Process process; text >> process.id >> process.birth;) census_.push_back(process);
 }
 
 RecordFiles SavedState::records(RecordKind kind) const {

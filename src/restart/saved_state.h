@@ -50,8 +50,8 @@ class SavedState {
   FdStore& descriptors() { return descriptors_; }
   RecordFiles records(RecordKind kind) const;
   LastingMemory& restart_record() { return *restart_record_; }
-  // The processes that lived when the directory was last found to be an older copy. Any of them may
-  // be a guest that it has no record of.
+  // The processes that lived when the directory was last found to be an older copy, or to have been
+  // removed since the boot. Any of them may be a guest that it has no record of.
   const std::vector<Process>& census() const { return census_; }
 
   // Every front end has started, so a descriptor that none has claimed is let go.
@@ -61,7 +61,8 @@ class SavedState {
   SavedState(EventLoop& loop, std::filesystem::path run_directory, StoredFds inherited)
       : run_directory_(std::move(run_directory)), descriptors_(loop, std::move(inherited)) {}
   Status drop_files_of_another_version(HostLock& lock) const;
-  void load_or_take_census();
+  void save_a_census();
+  void load_census();
 
   const std::filesystem::path run_directory_;
   FdStore descriptors_;

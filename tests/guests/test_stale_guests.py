@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from bare_qemu import blockdev, drive, vhost
 from cast import NAMED_QEMU, comes_true, create, fence, name_successor, peek
-from lab_host import RESTART
+from lab_host import RESTART, remove_witness
 from machines import VHOST
 from mounted import MiB, run
 from processes import ROOT, wait_until
@@ -1105,6 +1105,36 @@ def test_a_host_with_an_older_run_directory_does_not_vouch_for_its_guests(cast):
     assert cast.target(blockdev(there)).status() == "ended"
     lab.atsfs("handoff", there, "--forget-lost-guests")
     assert cast.target(blockdev(there)).status() == "inmigrate"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_host_with_an_empty_run_directory_does_not_vouch_for_its_guests(cast, is_restarted):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    writing(cast.qemu(blockdev(here)))
+    host.stop()
+    shutil.rmtree(host.run_directory)
+    host.start()
+    if is_restarted:
+        host.kill_daemon(RESTART).start()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    assert cast.target(blockdev(there)).status() == "ended"
+    lab.atsfs("handoff", there, "--forget-lost-guests")
+    assert cast.target(blockdev(there)).status() == "inmigrate"
+
+
+def test_but_after_a_reboot_it_does_although_another_volumes_guest_runs(cast):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    lost = writing(cast.qemu(blockdev(here)))
+    host.stop()
+    lost.kill()
+    remove_witness(host.run_directory)
+    shutil.rmtree(host.run_directory)
+    writing(cast.qemu(blockdev(create(lab.directory / "elsewhere", size=2 * MiB))))
+    host.start()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    wait_until(lambda: cast.target(blockdev(there)).status() == "inmigrate", "a target to start", 120)
 
 
 def test_a_guest_that_was_forced_off_stops_no_migration_once_it_has_ended(cast):

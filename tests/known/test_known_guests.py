@@ -8,6 +8,7 @@ from bare_qemu import blockdev, vhost
 from cast import comes_true, create, name_successor, peek
 
 from known_issues import expect, known_issue
+from lab_host import remove_witness
 from machines import VHOST
 from mounted import MiB, run
 from processes import wait_until
@@ -223,12 +224,13 @@ def test_nor_does_it_after_a_forced_unexport(cast):
     expect(peek(there, 0) == b"B", "it overwrote what a later guest had flushed")
 
 
-@known_issue("a run directory that was removed looks like a reboot")
-def test_a_host_with_an_empty_run_directory_does_not_vouch_for_its_guests(cast):
+@known_issue("with its System V memory gone too, a run directory that was removed looks like a reboot")
+def test_a_host_that_has_lost_its_witness_too_does_not_vouch_for_its_guests(cast):
     lab = cast.lab()
     host, (here, there) = lab.hosts[0], images(lab)
     stale = writing(cast.qemu(blockdev(here)))
     host.stop()
+    remove_witness(host.run_directory)
     shutil.rmtree(host.run_directory)
     host.start()
     writing(cast.qemu(blockdev(there)), "B").quit()
