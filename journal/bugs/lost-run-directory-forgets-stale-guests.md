@@ -17,4 +17,4 @@ Still open: the segment is removed too, the daemon starts in a new IPC namespace
 **Cost.** Availability: after an older copy or a removal, any older QEMU on that machine keeps the host listed, until it ends or `--forget-lost-guests` is run.
 
 **Attacks.** None yet on the empty directory. After an older copy, only its process's name shows a forgotten guest. One with `-name vm,process=web1` was migrated, and overwrote a newer disk.
-And a process named `qemu-pr-helper` kept the host listed although no guest lived, so a rightful target was refused, which started before this fix.
+And a process named `qemu-pr-helper` kept the host listed although no guest lived, so a rightful target was refused, which started before this fix. Both are [fixed](forgotten-guests-counted-by-name.md).

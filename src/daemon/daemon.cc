@@ -13,6 +13,7 @@
 #include "device/kernel/kernel_path.h"
 #include "machine/mount_table.h"
 #include "machine/process.h"
+#include "machine/programs.h"
 #include "machine/stopped_guests.h"
 #include "volume/attach.h"
 
@@ -179,6 +180,7 @@ Task<Status> Daemon::start() {
   saved_state_.end_restoring();
   watching_caps_.spawn(cap_watch_.run());
   keep_trying([this] { return open_control_socket(); });
+  trying_.spawn(find_forgotten_guests());
   trying_.spawn(watch_stopped_guests());
   co_return ok();
 }
@@ -205,17 +207,28 @@ Task<> Daemon::try_until_done(std::function<Status()> attempt) {
   }
 }
 
-bool Daemon::may_have_forgotten_a_guest() {
-  const bool is_first = !unaccounted_;
-  if (is_first) unaccounted_ = saved_state_.census();
-  std::erase_if(*unaccounted_,
-                [](Process process) { return !is_alive(process) || !is_qemu(process); });
-  if (is_first && !unaccounted_->empty()) {
+Task<> Daemon::find_forgotten_guests() {
+  std::vector<Process> found;
+  for (const Process process : saved_state_.census()) {
+    if (stopping_) co_return;
+    if (!is_alive(process)) continue;
+    const bool is_suspect = co_await may_be_a_guest(loop_, process);
+    if (is_suspect) found.push_back(process);
+  }
+  if (!found.empty()) {
+    std::string ids;
+    for (const Process process : found) ids += fmt::format(" {}", process.id);
     spdlog::warn(
         "the run directory was lost or put back, so this host counts as having stopped guests "
-        "until "
-        "every QEMU from before that has ended");
+        "until these processes have ended:{}",
+        ids);
   }
+  unaccounted_ = std::move(found);
+}
+
+bool Daemon::may_have_forgotten_a_guest() {
+  if (!unaccounted_) return !saved_state_.census().empty();
+  std::erase_if(*unaccounted_, std::not_fn(is_alive));
   return !unaccounted_->empty();
 }
 

@@ -74,6 +74,7 @@ class Daemon final : public Host {
   Task<Status> start();
   Status open_control_socket();
   Task<> try_until_done(std::function<Status()> attempt);
+  Task<> find_forgotten_guests();
   bool may_have_forgotten_a_guest();
   bool announce_stopped_guests();
   Task<> watch_stopped_guests();

@@ -16,10 +16,14 @@ namespace {
 constexpr Duration patience = 5s;
 constexpr size_t max_looks = 256, max_looks_of_a_user = 16, max_others = 1024;
 
-Program program_at(std::string_view path) {
+std::string_view name_in(std::string_view path) {
   constexpr std::string_view replaced = " (deleted)";  // by an upgrade of its package
   if (path.ends_with(replaced)) path.remove_suffix(replaced.size());
-  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return path.substr(path.rfind('/') + 1);
+}
+
+Program program_at(std::string_view path) {
+  const std::string_view name = name_in(path);
   if (name.starts_with("qemu-system-") || name == "qemu-kvm" || name == "kvm")
     return Program::guest;
   if (name == "qemu-img") return Program::qemu_img;
@@ -55,7 +59,24 @@ Program program_of(const char* executable, const char* command_line) {
   return program == Program::guest ? guest_started_by(command_line) : program;
 }
 
+// QEMU's services, which run for as long as the machine does.
+bool is_a_helper(std::string_view name) {
+  return name == "qemu-ga" || (name.starts_with("qemu-") && name.ends_with("-helper"));
+}
+
 }  // namespace
+
+Task<bool> may_be_a_guest(Runtime& runtime, Process process) {
+  const std::function<int()> look = [executable = fmt::format("/proc/{}/exe", process.id),
+                                     has_the_name = is_qemu(process)]() -> int {
+    char bytes[PATH_MAX];
+    const ssize_t length = readlink(executable.c_str(), bytes, sizeof bytes);
+    if (length <= 0) return has_the_name;  // the kernel's, or hidden from us
+    const std::string_view path(bytes, length);
+    return program_at(path) == Program::guest || (has_the_name && !is_a_helper(name_in(path)));
+  };
+  co_return co_await ask_a_child(runtime, patience, look) != 0;
+}
 
 struct Programs::Look {
   const uid_t user;

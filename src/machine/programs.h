@@ -13,6 +13,9 @@
 
 namespace atsfs {
 
+// Of any process. True also if it withholds the answer.
+Task<bool> may_be_a_guest(Runtime& runtime, Process process);
+
 class Programs {
  public:
   explicit Programs(Runtime& runtime) : runtime_(runtime) {}

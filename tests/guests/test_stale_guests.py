@@ -1,7 +1,9 @@
 """A guest whose memory is older than its disk is kept off it, and a rightful one in a like place is not."""
 
 import os
+import re
 import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -1105,6 +1107,22 @@ def test_a_host_with_an_older_run_directory_does_not_vouch_for_its_guests(cast):
     assert cast.target(blockdev(there)).status() == "ended"
     lab.atsfs("handoff", there, "--forget-lost-guests")
     assert cast.target(blockdev(there)).status() == "inmigrate"
+
+
+def test_a_forgotten_guest_is_known_by_its_executable(cast):
+    """Other tests' QEMUs count too, so only the log can show which process keeps a target out."""
+    lab = cast.lab(hosts=1)
+    host, copy = lab.hosts[0], lab.directory / "copy"
+    run("cp", "-a", host.run_directory, copy)
+    renamed = writing(cast.qemu(blockdev(*images(lab)), "-name", "vm,process=web1"))
+    helper = subprocess.Popen([shutil.copy("/bin/sleep", lab.directory / "qemu-pr-helper"), "600"])
+    cast.callback(helper.wait)
+    cast.callback(helper.kill)
+    host.stop()
+    put_back(copy, host)
+    host.start()
+    counted = wait_until(lambda: re.search(r"processes have ended:(.*)\n", host.log_text()), "the count", 120)[1].split()
+    assert str(renamed.process.pid) in counted and str(helper.pid) not in counted
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

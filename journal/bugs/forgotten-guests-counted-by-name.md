@@ -1,0 +1,17 @@
+# After an older run directory, guests were counted by the names of their processes
+
+Broken: that a guest whose memory is older than its disk never writes to it. Fixed. Found by a tester.
+
+**How it showed.** A guest with `-name vm,process=web1` was missed, and was migrated over a newer disk. And `qemu-pr-helper` kept its host listed, so rightful targets were refused.
+
+**Cause.** The [census](lost-run-directory-forgets-stale-guests.md) was sifted by `/proc/PID/comm`, which a process sets as it likes.
+
+**Fix.** A child reads the executable of each process, once for each daemon. A system emulator counts whatever its name. QEMU's name still counts, as for a custom build, unless the executable is one of QEMU's helpers. So does a process that withholds the answer for 5 s. Until all have been looked at, the host says nothing about its guests; nothing else waits. The log names those that count.
+
+A QEMU of which both the executable and the process are renamed is no QEMU to any part of atsfs, and is missed.
+
+**Test.** `test_a_forgotten_guest_is_known_by_its_executable`.
+
+**Cost.** A thread and a child for each process of the census that still lives, at each start until the next boot.
+
+**Attacks.** None yet.
