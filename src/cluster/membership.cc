@@ -237,15 +237,32 @@ Task<Status> Membership::evict(std::string name) {
     CO_TRY(co_await wait_until_ended(victim));
   }
   // A life that began after our first look may have been quicker too, and has inherited the leases.
-  auto has_passed_to_another = [&](Incarnation victim) {
-    const Peer& peer = registry_.peer(victim.slot);
-    return peer.incarnation() == victim && peer.record.state == SlotState::recovered &&
-           peer.record.reason == TakeoverReason::restarted &&
-           std::ranges::count(victims, peer.record.recoverer) == 0;
+  bool may_have_passed = false;
+  for (Incarnation victim : victims) {
+    const std::optional<EventRecord> ending = co_await ending_of(victim);
+    may_have_passed |= !ending || (ending->reason == TakeoverReason::restarted &&
+                                   std::ranges::count(victims, ending->recoverer) == 0);
+  }
+  if (!may_have_passed) co_return ok();
+  CO_TRY(co_await registry_.refresh());
+  auto is_an_heir = [&](const Peer& peer) {
+    return has_the_name(peer) && !peer.record.is_reusable();
   };
-  if (std::ranges::none_of(victims, has_passed_to_another)) co_return ok();
-  co_return fail(Code::not_ready, "{} has just restarted, and keeps its images; evict it again",
-                 name);
+  if (std::ranges::none_of(registry_.peers(), is_an_heir)) co_return ok();
+  co_return fail(Code::not_ready,
+                 "{} has just restarted, and may have kept its images; evict it again", name);
+}
+
+// Its recoverer and the reason, unless both its slot and its event have been reused. A rescuer that
+// leaves may have passed its leases on, and has no event.
+Task<std::optional<EventRecord>> Membership::ending_of(Incarnation victim) {
+  const Peer& peer = registry_.peer(victim.slot);
+  if (peer.incarnation() == victim && peer.record.state == SlotState::recovered)
+    co_return EventRecord{.recoverer = peer.record.recoverer, .reason = peer.record.reason};
+  Claim<EventRecord> event(session_, session_.geometry().event(victim), Lane::recovery);
+  const Status loaded = co_await event.load();
+  if (!loaded || event->victim != victim) co_return std::nullopt;
+  co_return event.record();
 }
 
 Error Membership::registry_full() const {

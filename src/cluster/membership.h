@@ -33,6 +33,7 @@ class Membership {
   Task<Status> recover_predecessors();
   Task<Status> wait_for_host_slot();
   Task<Status> free_a_rescue_slot();
+  Task<std::optional<EventRecord>> ending_of(Incarnation victim);
   Error registry_full() const;
 
   HostSession& session_;

@@ -313,6 +313,43 @@ def test_an_eviction_that_a_restart_overtakes_says_so(cast):
     cast.holder(peer.mount / "image").do(SAVE)
 
 
+@pytest.mark.parametrize("restarts, slots", [(2, "8"), (1, "2")])
+def test_so_does_one_whose_victims_slot_has_been_taken_again(cast, restarts, slots):
+    lab = cast.lab(format_options=["--max-hosts", slots])
+    host, peer = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    evict, stall = stalled_eviction(cast, lab)
+    for _ in range(restarts):
+        host.kill_daemon().start()
+    guest.do(SAVE)
+    lab.san.clear(stall)
+    assert "evict it again" in evict.communicate(timeout=120)[1]
+    lab.atsfs("evict", peer.mount, host.name)
+    cast.holder(peer.mount / "image").do(SAVE)
+
+
+def stalled_eviction(cast, lab):
+    """Of the first host by the second, which has read the slots and written none."""
+    host, peer = lab.hosts[:2]
+    slot = lab.json("inspect", lab.url, "slot", host.state()["slot"])["records"][0]["sector"]
+    stall = lab.san.fault("stall", host=peer.name, op="compare_and_write", sectors=f"{slot}+1", count=1)
+    evict = subprocess.Popen([peer.program, "evict", peer.mount, host.name], stderr=subprocess.PIPE, text=True)
+    cast.callback(evict.kill)
+    lab.san.wait_until_held()
+    return evict, stall
+
+
+def test_but_one_that_another_eviction_and_a_rejoin_overtake_is_done(cast):
+    lab = cast.lab(hosts=3)
+    host, _, third = lab.hosts
+    evict, stall = stalled_eviction(cast, lab)
+    lab.atsfs("evict", third.mount, host.name)
+    host.wait_for_rejoin(seconds=120)
+    lab.san.clear(stall)
+    evict.communicate(timeout=120)
+    assert evict.returncode == 0
+
+
 def test_the_unit_waits_for_its_lun_with_a_command_that_0_2_can_run(tmp_path):
     unit = (ROOT / "packaging/atsfs@.service").read_text()
     assert re.findall(r"^ExecStart=(.*)", unit, re.MULTILINE) == ["/usr/bin/atsfs mount --config /etc/atsfs/%i.toml"]
