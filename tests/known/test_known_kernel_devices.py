@@ -47,8 +47,7 @@ def test_a_restart_beside_a_silent_path_is_quick(cast):
     expect(ends(host, 20), "the host has no daemon")
 
 
-@known_issue("removed paths keep their places until a new one works")
-def test_sixteen_paths_can_all_go_and_come_back(cast):
+def writes_after_sixteen_paths_have_gone(cast):
     lab = array(cast, portals=16, format_options=["--skip-qualify"])
     host = mapped(cast, lab)
     assert host.start()
@@ -65,4 +64,10 @@ def test_sixteen_paths_can_all_go_and_come_back(cast):
     host.log_in(lab.san.urls[0])
     host.update_map()
     begin(host, SAVE.format("/mnt"))
-    expect(ends(host), "a write hangs")
+    return ends(host)
+
+
+@known_issue("removed paths keep their places until a new one works")
+def test_sixteen_paths_can_all_go_and_come_back(cast):
+    """One time in eight, a path goes while another still seems to work, and so gives up its place."""
+    expect(all(writes_after_sixteen_paths_have_gone(cast) for _ in range(4)), "a write hangs")
