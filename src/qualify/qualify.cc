@@ -9,6 +9,7 @@
 #include "layout/slot.h"
 #include "layout/superblock.h"
 #include "qualify/tag.h"
+#include "qualify/wary_path.h"
 
 namespace atsfs::qualify {
 namespace {
@@ -250,7 +251,7 @@ Task<Status> undo_beginning(Trial& trial, const Tag& tag) {
 Task<Status> require_still_free(Trial& trial) {
   const auto keys = co_await trial.judge->keys();
   const auto first_sector = co_await trial.judge->read({{0}, 1});
-  const bool is_taken = (keys && !std::ranges::all_of(*keys, is_trial_key)) ||
+  const bool is_taken = trial.is_overtaken || (keys && !std::ranges::all_of(*keys, is_trial_key)) ||
                         (first_sector && *first_sector != trial.first_sector);
   if (!is_taken || !guard("qualify_spares_a_lun_in_use")) co_return ok();
   co_return taken_meanwhile();
@@ -353,11 +354,16 @@ Task<Status> require_one_lun(Runtime& runtime, PathMaker make_path, Options opti
 }
 
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options) {
-  Trial trial{.runtime = runtime, .make_path = std::move(make_path), .options = options};
+  Trial trial{.runtime = runtime, .options = options};
+  trial.make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+    ASSIGN(auto path, make_path(identity));
+    return make_wary(trial, std::move(path));
+  };
   Report report{.fencing_was_out_of_reach = options.reservations && options.kernel_paths == 1};
   CO_ASSIGN(Tag tag, co_await within_limit(trial, survey(trial, report)));
 
   const char* obstacle = reason_not_to_test(report.occupancy);
+  report.replaced_a_trial = tag.was_taken();
   Bytes content;
   if (!obstacle) {
     Result<Bytes> begun = co_await within_limit(trial, begin(trial, tag));
@@ -386,6 +392,7 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
   if (!obstacle) {
     const Status restored = co_await restore(trial, tag, content);
     if (failed_with(is_free, Code::busy)) co_return fail(is_free.error());
+    if (trial.is_overtaken) co_return taken_meanwhile();
     if (failed_with(restored, Code::busy)) co_return fail(restored.error());  // no finding holds
     if (!restored)
       report.findings.push_back({"cleanup", Verdict::failed, restored.error().message});

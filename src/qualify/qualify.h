@@ -54,6 +54,7 @@ struct Report {
   Occupancy occupancy = Occupancy::free;
   std::vector<Finding> findings;
   bool fencing_was_out_of_reach = false;  // it takes two identities
+  bool replaced_a_trial = false;          // a write of which may be on its way
   uint64_t drains_on = 0;  // the LUN's fingerprint, if a preemption alone was shown to drain
 
   // Failed if any check failed; passed only if the LUN was free to be tested.

@@ -57,7 +57,9 @@ struct Trial {
   LunIdentity lun;
   LunTraits traits;
   Extent window;
-  Bytes first_sector, format_mark;  // as the survey found them
+  Bytes first_sector, format_mark;           // as the survey found them
+  Instant may_write_until = Instant::min();  // see wary_path.h
+  bool is_overtaken = false;                 // by a format, so that it writes no more
   scsi::Persistence persistence = scsi::Persistence::through_power_loss;
   bool preemption_drains = false;  // it has been shown to, with no reset
 

@@ -311,22 +311,26 @@ std::unexpected<Error> somebody_is_at_work(std::string_view work) {
               work);
 }
 
-Task<Status> refuse_a_trial(HostSession& session) {
+// A trial that sees our mark sends no more writes. One that it has sent is like a host's.
+Task<Status> keep_out_a_trial(HostSession& session, OldHosts& hosts, bool force) {
   const Sector address = trial_tag_address(session.device().info().sectors);
   CO_ASSIGN(const Bytes tag, co_await session.read_table(address, 1, Lane::control));
   if (!std::equal(trial_tag_words.begin(), trial_tag_words.end(), tag.begin())) co_return ok();
-  co_return somebody_is_at_work("a qualification");
+  if (!force) co_return somebody_is_at_work("a qualification");
+  if (session.fencing().keeps_a_reservation()) co_return co_await session.device().reset();
+  hosts.drain = std::max(hosts.drain, default_grace + session.superblock().max_io_delay);
+  co_return ok();
 }
 
 // Another format may have come and gone since the first look, and cleared its mark. And a host may
 // have mounted, above all while we outwaited another format.
 Task<Status> set_mark(HostSession& session, FormatMark& mark, const FirstLook& look,
-                      const OldHosts& hosts, bool force) {
+                      OldHosts& hosts, bool force) {
   CO_ASSIGN(const bool is_set, co_await mark.set());
   if (!is_set) co_return taken_meanwhile();
   Status is_free = co_await require_same_start(session, look);
   if (is_free) is_free = co_await require_same_slots(session, hosts);
-  if (is_free && !force) is_free = co_await refuse_a_trial(session);
+  if (is_free) is_free = co_await keep_out_a_trial(session, hosts, force);
   if (!is_free) (void)co_await mark.put_back();
   co_return is_free;
 }

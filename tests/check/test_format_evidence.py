@@ -1,6 +1,7 @@
 """Where no reservation tells, `format` goes by what the LUN holds."""
 
 import subprocess
+import time
 
 import pytest
 from test_open_repair_issues import TIMED, atsfs, stranger_on
@@ -87,11 +88,37 @@ def test_a_qualify_that_stalls_before_its_tag_leaves_nothing_in_one(tmp_path):
         assert quick.returncode == 0 and is_spared
 
 
-@known_issue("nothing holds back the writes of a qualification whose place has been taken")
-def test_a_stalled_qualify_spares_a_volume_that_is_made_by_force(tmp_path):
+@pytest.mark.parametrize("checks", [["--skip-qualify"], []])
+def test_a_stalled_qualify_spares_a_volume_that_is_made_by_force(tmp_path, checks):
     with San(tmp_path, size="1G") as san:
-        quick, is_spared = format_beside_a_stalled_qualify(san, "write", MIDDLE, "--force")
-        expect(quick.returncode != 0 or is_spared, "it has written into the volume")
+        stall = san.fault("stall", op="write", sectors=f"{MIDDLE}+1", where="reply", count=1)
+        with begin("qualify", san.url, "--fencing", "timed") as slow:
+            san.wait_until_held()
+            options = [option for option in TIMED if option != "--skip-qualify"]
+            began = time.monotonic()
+            quick = atsfs("format", san.url, *options, *checks, "--force")
+            took = time.monotonic() - began - (0 if checks else 10)  # its checks watch the other first
+            with stranger_on(san.url) as stranger:  # a guest's data, which begins as a race's counter does
+                stranger.write(MIDDLE, bytes(512) + b"g" * 3584, fua=True)
+                before = stranger.read(MIDDLE - 8, 16)
+            san.clear(stall)
+        assert quick.returncode == 0 and slow.returncode != 0
+        assert took >= 16, "it must outwait the last look, and a write that is on its way"
+        with stranger_on(san.url) as stranger:
+            assert stranger.read(MIDDLE - 8, 16) == before
+
+
+def test_so_does_a_write_of_it_that_is_inside_the_array_with_reservations(tmp_path):
+    with San(tmp_path, size="1G") as san:
+        stall = san.fault("stall", op="write", sectors=f"{MIDDLE}+1", where="inside", count=1)
+        with begin("qualify", san.url, "--fencing", "timed"):
+            san.wait_until_held()
+            quick = atsfs("format", san.url, "--skip-qualify", "--force")
+            with stranger_on(san.url) as stranger:
+                stranger.write(MIDDLE, b"g" * 4096, fua=True)
+            san.clear(stall)
+        with stranger_on(san.url) as stranger:
+            assert quick.returncode == 0 and stranger.read(MIDDLE, 8) == b"g" * 4096
 
 
 @pytest.mark.parametrize("journal", ["20M", "20488K", "200M"])

@@ -255,6 +255,7 @@ Status qualify_for_format(const std::string& url, FormatOptions& format) {
   }
   if (report.verdict() == Verdict::not_tested) say(stderr, "{}\n", fencing_untested);
   format.drains_on = report.drains_on;
+  if (report.replaced_a_trial) format.new_lun = false;
   if (report.verdict() != Verdict::failed) return ok();
   std::string reasons;
   for (const auto& [check, verdict, detail, took] : report.findings) {
