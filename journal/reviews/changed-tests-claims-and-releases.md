@@ -9,7 +9,7 @@ By someone who wrote none of it. No limit, timing or seed was changed. One workl
 | `Repair.AppliesAJournalThatIsNewerThanARestoredSlot` | Accepted, but its workload lost a host. The old one now stops at the referee's P3: the restore lets the number of a life that had left, and written no journal, come again. With only that check off, the old workload passes every assertion, so it hides no loss. The assertions are unchanged. To make the referee forget such lives at a restore would have kept the workload. |
 | `DamagedTakeover.WritesNoMapThatTheVictimHadReleased` and `NorOneWhoseRootHasAStaleCopyAndASpoiltOne` | Accepted. They wipe the release, or they would no longer reach the older rules, and their assertions are unchanged. The first one's new 3 s come before its workload. |
 | `DamagedTakeover.NorOneWhoseRootHasAStaleCopy` | Stricter: it runs with the record and without. |
-| `DamagedTakeover.NorOneWhoseRootHasTwo`, and its wrapper in `test_open_repair_issues.py` | Stricter: it is now an ordinary test. It fails with a replay that passes over releases. |
+| `DamagedTakeover.NorOneWhoseRootHasTwo`, and its wrapper in `test_restored_superblock.py` | Stricter: it is now an ordinary test. It fails with a replay that passes over releases. |
 | `test_a_host_whose_slot_cannot_be_read_answers_its_guests` | Stricter: it is now an ordinary test. **But it is weak.** With the programs from before the fix it passed in 2 runs of 8. It takes any answer, so it should also demand the rejoin. Nor does it try to resume the guest. |
 
 Each of the four new mutations breaks its promise, and the five new scenarios pass for 20 seeds each. The new known issue fails as expected.

@@ -6,6 +6,7 @@
 
 #include "base/hooks.h"
 #include "claim/fencing.h"
+#include "claim/settings_note.h"
 
 namespace atsfs {
 namespace {
@@ -43,6 +44,13 @@ Task<Status> HostSession::reread_superblock() {
   // While the superblock is damaged, the volume keeps the size that we know.
   auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
   if (!superblock) co_return ok();
+  if (superblock->record.deadlines() != volume_.superblock.deadlines() ||
+      superblock->record.drains_on != volume_.superblock.drains_on) {
+    const auto note = co_await read_settings_note(device_, geometry());
+    CO_TRY(watch(note ? ok() : fail(note.error())));
+    if (note->later) co_return ok();  // it has gone back, which is damage too
+  }
+  volume_.superblock.drains_on = superblock->record.drains_on;
   device_.trust_preemption_on(superblock->record.drains_on);
   if (!has_the_pace_of(superblock->record.deadlines())) {
     co_return fence("the volume's grace has changed under this host");

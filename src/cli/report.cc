@@ -8,7 +8,8 @@ namespace atsfs::cli {
 namespace {
 
 Task<Result<int>> open_and_report(const ReportWork& work, Runtime& runtime, Device& device) {
-  CO_ASSIGN(const check::Reader reader, co_await check::Reader::open(runtime, device));
+  CO_ASSIGN(const check::Reader opened, co_await check::Reader::open(runtime, device));
+  CO_ASSIGN(const check::Reader reader, co_await opened.with_noted_settings());
   co_return co_await work(reader);
 }
 

@@ -94,6 +94,8 @@ struct Geometry : Shape {
   Sector inode(FileIndex file) const { return lease(file) + 1; }
   Sector directory(FileIndex file) const { return directory_table + file.value; }
   Sector xattrs(FileIndex file) const { return xattr_table + file.value * xattr_sectors_per_file; }
+  // Where the root directory's root page would be, which has none.
+  Sector settings_note() const { return root_table; }
 
   // Up to max_regions, because another host may have grown the volume since we looked.
   bool is_data_block(Block block) const {

@@ -39,6 +39,21 @@ bool Superblock::is_valid(const Geometry&) const {
          max_io_delay >= 0s && max_io_delay <= 24h && label.size() <= max_label_bytes;
 }
 
+SettingsNote judge_settings_note(std::span<const uint8_t> note,
+                                 std::span<const uint8_t> first_sector, const Geometry& geometry) {
+  const auto noted = decode<Superblock>(note, geometry, geometry.settings_note());
+  if (!noted) return {};
+  const auto original = decode<Superblock>(first_sector, geometry, superblock_address);
+  if (!original) return {noted->stamp.version, noted->record};
+  const Superblock &has = original->record, &later = noted->record;
+  // To do without a verdict on draining costs only resets.
+  const bool has_lost = has.deadlines() != later.deadlines() || later.features - has.features ||
+                        (has.drains_on != 0 && has.drains_on != later.drains_on);
+  if (has_lost && original->stamp.version < noted->stamp.version)
+    return {noted->stamp.version, later};
+  return {noted->stamp.version};
+}
+
 Status require_no_repair(const Superblock& superblock) {
   if (!superblock.under_repair) return ok();
   return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");

@@ -80,6 +80,17 @@ struct VolumeOutline {
 Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sector address,
                                             Features known = Features::of_this_program());
 
+// See claim/settings_note.h.
+struct SettingsNote {
+  uint64_t version = 0;  // 0 if there is none
+  // If sector 0 is damaged, or is behind the note and has lost a setting by that.
+  std::optional<Superblock> later;
+};
+
+// The note must have been read first, or a change in between would look like a going back.
+SettingsNote judge_settings_note(std::span<const uint8_t> note,
+                                 std::span<const uint8_t> first_sector, const Geometry& geometry);
+
 Status require_features(Features used, Features known);
 Status require_no_repair(const Superblock& superblock);
 

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "claim/fencing.h"
+#include "claim/settings_note.h"
 #include "cluster/feature_switch.h"
 #include "cluster/membership.h"
 #include "image/tidier.h"
@@ -44,6 +45,7 @@ struct Volume::Parts {
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.inherited_files) {
     context.records_times = options.records_times;
+    uses_the_settings_note = options.uses_the_settings_note;
     context.earlier_lives = options.earlier_lives;
   }
 
@@ -75,6 +77,12 @@ struct Volume::Parts {
   Signal never{session.runtime()};
   std::set<FileId> listed_as_stranded;  // once is enough, and leaves the operator the last word
   bool is_tending = false;
+  bool uses_the_settings_note = false;
+
+  template <typename T>
+  Task<Result<T>> noted(Task<Result<T>> change) {
+    return uses_the_settings_note ? with_a_note(session, std::move(change)) : std::move(change);
+  }
 };
 
 // A token of another history may name any file. It is never woken, so its Image is never used.
@@ -135,6 +143,9 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
       co_await attach(device, identity.key, options.restore_reservation, options.last_outline);
   Status allowed = description ? ok() : fail(description.error());
   if (allowed) allowed = require_features(description->superblock.features, options.known_features);
+  if (allowed && options.uses_the_settings_note && !description->is_from_copy) {
+    allowed = co_await require_latest_settings(device, description->geometry);
+  }
   if (!allowed) (void)co_await device.unregister_key();
   CO_TRY(allowed);
   std::unique_ptr<Volume> volume(
@@ -488,16 +499,17 @@ Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(s
 Task<Result<uint64_t>> Volume::grow() { return grow_volume(parts_->session); }
 
 Task<Status> Volume::record_drain_verdict(std::string model, bool drains) {
-  return atsfs::record_drain_verdict(parts_->session, std::move(model), drains);
+  return parts_->noted(atsfs::record_drain_verdict(parts_->session, std::move(model), drains));
 }
 
 Task<Result<Features>> Volume::switch_on(Features wanted) {
-  return atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,
-                          wanted ? wanted : parts_->session.known_features());
+  return parts_->noted(atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,
+                                        wanted ? wanted : parts_->session.known_features()));
 }
 
 Task<Result<Deadlines>> Volume::change_deadlines(Deadlines asked) {
-  CO_ASSIGN(const Deadlines deadlines, co_await atsfs::change_deadlines(parts_->session, asked));
+  CO_ASSIGN(const Deadlines deadlines,
+            co_await parts_->noted(atsfs::change_deadlines(parts_->session, asked)));
   CO_TRY(co_await parts_->session.reread_superblock());
   co_return deadlines;
 }

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from test_open_repair_issues import TIMED, atsfs, stranger_on
+from test_restored_superblock import TIMED, atsfs, stranger_on
 
 from known_issues import expect, known_issue
 from processes import program

@@ -7,7 +7,7 @@ import struct
 import subprocess
 
 import pytest
-from test_open_repair_issues import stranger_on
+from test_restored_superblock import stranger_on
 
 from mounted import MiB
 from processes import wait_until

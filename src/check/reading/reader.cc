@@ -127,6 +127,26 @@ Reader Reader::grown() const {
   return reader;
 }
 
+Task<Result<Reader>> Reader::with_noted_settings() const {
+  SectorBytes noted, first_sector;
+  CO_TRY(co_await read_sectors(device(), geometry().settings_note(), noted));
+  CO_TRY(co_await read_sectors(device(), superblock_address, first_sector));
+  const SettingsNote note = judge_settings_note(noted, first_sector, geometry());
+  Reader reader = *this;
+  reader.noted_version_ = note.version;
+  if (!note.later) co_return reader;
+  Superblock& next = reader.volume_.superblock;
+  reader.outdated_deadlines_ = next.deadlines();
+  next.set_deadlines(note.later->deadlines());
+  next.features = next.features | note.later->features;
+  if (next.drains_on != note.later->drains_on) next.drains_on = 0;
+  if (flaws_.empty() || flaws_[0].address != superblock_address) {
+    reader.flaws_.push_back(
+        {superblock_address, "the superblock is older than the volume's settings"});
+  }
+  co_return reader;
+}
+
 Reader Reader::with(Features features, uint64_t drains_on) const {
   Reader reader = *this;
   reader.volume_.superblock.drains_on = drains_on;

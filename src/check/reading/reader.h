@@ -53,6 +53,13 @@ class Reader {
   Reader grown() const;
   uint32_t regained_regions() const { return regained_regions_; }
 
+  // With the settings that a restored superblock has lost, and a flaw to say so.
+  Task<Result<Reader>> with_noted_settings() const;
+  uint64_t noted_version() const { return noted_version_; }
+  Deadlines deadlines_as_read() const {
+    return outdated_deadlines_.value_or(superblock().deadlines());
+  }
+
   // With other settings than its superblock has.
   Reader with(Features features, uint64_t drains_on) const;
 
@@ -87,6 +94,8 @@ class Reader {
   VolumeDescription volume_;
   std::vector<Flaw> flaws_;
   uint32_t regained_regions_ = 0;
+  uint64_t noted_version_ = 0;
+  std::optional<Deadlines> outdated_deadlines_;
 };
 
 // What is wrong with a record, without the advice to run a check.

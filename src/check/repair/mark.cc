@@ -6,6 +6,8 @@ namespace atsfs::check {
 namespace {
 
 constexpr int max_looks = 16;
+// Past any version that a lost superblock had, so that no backup of that outranks a later note.
+constexpr uint64_t leap = 1 << 20;
 
 Task<Status> write(Device& device, Sector first, std::span<const uint8_t> bytes) {
   const iovec buffer = as_iovec(bytes);
@@ -32,7 +34,7 @@ Status require_same_settings(const SectorBytes& found, const Reader& reader) {
   const Superblock& read = reader.superblock();
   if (failed_with(now, Code::unsupported) ||
       (now && (now->superblock.features - read.features ||
-               now->superblock.deadlines() != read.deadlines()))) {
+               now->superblock.deadlines() != reader.deadlines_as_read()))) {
     return fail(Code::busy, "the volume was upgraded during the repair; run it again");
   }
   if (now && now->geometry.volume_id != reader.geometry().volume_id) {
@@ -51,9 +53,10 @@ SectorBytes Mark::superblock_after(const SectorBytes& found, Sector address,
                                    bool under_repair) const {
   Superblock superblock = reader_.superblock();
   superblock.under_repair = under_repair;
-  const uint64_t version = open_envelope(found).value_or(Envelope()).stamp.version;
+  const uint64_t version =
+      std::max(open_envelope(found).value_or(Envelope()).stamp.version, reader_.noted_version());
   SectorBytes bytes;
-  encode(superblock, reader_.geometry(), address, {version + 1, author_}, bytes);
+  encode(superblock, reader_.geometry(), address, {version + leap, author_}, bytes);
   return bytes;
 }
 

@@ -40,7 +40,8 @@ Task<Result<VolumeDescription>> read_copy(const Reader& reader) {
 // Sector 0 may be from a backup. A verdict on draining may have been taken back since, and to do
 // without one costs only resets. Hosts have noted in their slots which features they used.
 Task<Result<Reader>> open_with_later_settings(Runtime& runtime, Device& device) {
-  CO_ASSIGN(const Reader reader, co_await Reader::open(runtime, device));
+  CO_ASSIGN(const Reader opened, co_await Reader::open(runtime, device));
+  CO_ASSIGN(const Reader reader, co_await opened.with_noted_settings());
   const auto copy = co_await read_copy(reader);
   if (reader.has_its_copy()) CO_TRY(copy);
   const uint64_t verdict = reader.superblock().drains_on;

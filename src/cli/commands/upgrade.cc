@@ -1,4 +1,5 @@
 #include "check/reading/catalog.h"
+#include "claim/settings_note.h"
 #include "cli/command.h"
 #include "cli/report.h"
 #include "cli/target.h"
@@ -60,7 +61,7 @@ Task<Result<int>> set_on_lun(Deadlines asked, Runtime& runtime, Device& device) 
   Result<Deadlines> deadlines;
   if (volume) {
     HostSession session(runtime, device, *volume);
-    deadlines = co_await change_deadlines(session, asked);
+    deadlines = co_await with_a_note(session, change_deadlines(session, asked));
   }
   if (is_registered) (void)co_await device.unregister_key();
   CO_TRY(volume);

@@ -1,0 +1,62 @@
+#include "claim/settings_note.h"
+
+namespace atsfs {
+namespace {
+
+constexpr int max_attempts = 16;
+
+std::unexpected<Error> has_gone_back() {
+  return fail(Code::damaged,
+              "the superblock is older than the volume's settings, as after a restore; unmount "
+              "everywhere and run 'atsfs check --repair'");
+}
+
+Task<Result<SectorBytes>> read_or_zeros(Device& device, Sector address) {
+  SectorBytes bytes;
+  const iovec piece = as_iovec(bytes);
+  const Status status = co_await device.read(address, {&piece, 1}, Lane::metadata);
+  if (failed_with(status, Code::io)) co_return SectorBytes{};
+  CO_TRY(status);
+  co_return bytes;
+}
+
+}  // namespace
+
+Task<Result<SettingsNote>> read_settings_note(Device& device, const Geometry& geometry) {
+  CO_ASSIGN(const SectorBytes note, co_await read_or_zeros(device, geometry.settings_note()));
+  if (is_all_zeros(note)) co_return SettingsNote{};
+  CO_ASSIGN(const SectorBytes first_sector, co_await read_or_zeros(device, superblock_address));
+  co_return judge_settings_note(note, first_sector, geometry);
+}
+
+Task<Status> require_latest_settings(Device& device, const Geometry& geometry) {
+  CO_ASSIGN(const SettingsNote note, co_await read_settings_note(device, geometry));
+  co_return note.later ? has_gone_back() : ok();
+}
+
+// Whoever writes it last has looked at sector 0 afterwards.
+Task<Status> note_settings(HostSession& session) {
+  const Geometry& geometry = session.geometry();
+  const Sector address = geometry.settings_note();
+  for (int attempt = 0; attempt < max_attempts; ++attempt) {
+    CO_ASSIGN(const Bytes old, co_await session.read_table(address, 1, Lane::metadata));
+    CO_ASSIGN(const Bytes first,
+              co_await session.read_table(superblock_address, 1, Lane::metadata));
+    CO_ASSIGN(const auto original, decode<Superblock>(first, geometry, superblock_address));
+    if (judge_settings_note(old, first, geometry).later) co_return has_gone_back();
+    SectorBytes expected, desired;
+    std::ranges::copy(old, expected.begin());
+    encode(original.record, geometry, address, original.stamp, desired);
+    if (expected == desired) co_return ok();
+    CO_TRY(co_await session.barrier(Lane::metadata));  // what was read may not be durable yet
+    if (is_unreadable(old)) {  // it cannot be compared until a write has mended it
+      const Bytes zeros(page_bytes);
+      CO_TRY(co_await session.write(address, zeros, Lane::metadata));
+    } else {
+      CO_TRY(co_await session.compare_and_write(address, expected, desired, Lane::metadata));
+    }
+  }
+  co_return fail(Code::not_ready, "the superblock keeps changing; try again");
+}
+
+}  // namespace atsfs
