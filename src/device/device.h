@@ -140,6 +140,8 @@ class Device {
   // Makes durable whatever a read would now find: what a failed change has left, or a host that has
   // died in the middle of one, or an older version, which answered from the array's cache.
   virtual Task<Status> flush(Lane lane) = 0;
+  // How many sectors from `first` a thin array says that it has no space for. 0 if it does not say.
+  virtual Task<Result<uint64_t>> count_unmapped(Sector /*first*/) { co_return 0; }
 
   // True if it won, and then durably. False does not prove that it lost: an earlier copy whose
   // reply went missing may have won. claim/ settles that.

@@ -227,6 +227,14 @@ Task<Status> ScsiDevice::unmap(std::span<const Extent> extents, Lane lane) {
   co_return paths_.check_not_ended();
 }
 
+Task<Result<uint64_t>> ScsiDevice::count_unmapped(Sector first) {
+  if (!info().is_thin) co_return 0;
+  const auto command = scsi::get_lba_status(first);
+  CO_ASSIGN(Reply reply, co_await run(command, Lane::metadata));
+  if (reply.outcome != Outcome::good) co_return 0;
+  co_return scsi::parse_unmapped(command.received(reply), first);
+}
+
 Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorBytes& expected,
                                                  const SectorBytes& desired, Lane lane) {
   const auto command = scsi::compare_and_write(sector, expected, desired, false);

@@ -34,6 +34,7 @@ class ScsiDevice final : public Device {
   Task<Status> zero(std::span<const Extent> extents, Lane lane) override;
   Task<Status> unmap(std::span<const Extent> extents, Lane lane) override;
   Task<Status> flush(Lane lane) override;
+  Task<Result<uint64_t>> count_unmapped(Sector first) override;
   Task<Result<bool>> compare_and_write(Sector sector, const SectorBytes& expected,
                                        const SectorBytes& desired, Lane lane) override;
 

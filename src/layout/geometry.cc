@@ -38,4 +38,12 @@ Geometry::Geometry(uint64_t id, Shape shape) : Shape(shape), volume_id(id) {
   first_data_block = {uint32_t(divide_up(next, block_sectors))};
 }
 
+Sector end_of_any_tables() {
+  Shape largest{.host_slots = max_host_slots,
+                .journal_capacity = max_journal_capacity,
+                .files = max_file_count,
+                .max_regions = 1 << 24};
+  return first_sector(Geometry(0, largest.make_room_for_journals()).first_data_block);
+}
+
 }  // namespace atsfs

@@ -112,4 +112,9 @@ struct Geometry : Shape {
   bool has_slot(Incarnation incarnation) const { return incarnation.slot.value < slot_count(); }
 };
 
+// Tables of any shape end before this, and have a record at three multiples of 64 KiB in a row: the
+// first of the directories, the name buckets and the xattrs, or more of one of those.
+Sector end_of_any_tables();
+inline constexpr uint64_t step_to_any_tables = 3 * 64 * KiB / sector_bytes;
+
 }  // namespace atsfs

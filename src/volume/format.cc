@@ -19,6 +19,7 @@ constexpr uint32_t records_per_write = 2048;
 constexpr uint64_t closely_searched_sectors = 64 * MiB / sector_bytes;
 constexpr uint64_t max_journal_sectors =
     uint64_t(max_host_slots) * max_journal_capacity * journal_bytes_per_page / sector_bytes;
+constexpr uint64_t searched_at_once = 24 * MiB / sector_bytes;
 constexpr uint64_t close_step_sectors = 64 * KiB / sector_bytes;
 
 // Every host beats at least once a second, and writes its slot again if that has been wiped.
@@ -80,6 +81,25 @@ Task<Status> refuse_a_record(Device& device, Sector address) {
   if (failed_with(status, Code::io)) co_return ok();
   CO_TRY(status);
   if (open_envelope(bytes)) co_return remains_of_a_volume();
+  co_return ok();
+}
+
+// A volume of 0.2 may have journals of any size. Its tables are not where a thin array has no
+// space.
+Task<Status> refuse_any_tables(Runtime& runtime, Device& device) {
+  const uint64_t end = std::min(end_of_any_tables().value, device.info().sectors);
+  for (uint64_t at = 0; at < end;) {
+    CO_ASSIGN(const uint64_t unmapped, co_await device.count_unmapped({at}));
+    at = round_up(at + unmapped, step_to_any_tables);
+    if (unmapped >= searched_at_once) continue;
+    TaskGroup group(runtime);
+    for (const uint64_t last = std::min(end, at + searched_at_once); at < last;
+         at += step_to_any_tables) {
+      co_await group.wait_until_fewer_than(32);
+      group.spawn(refuse_a_record(device, {at}));
+    }
+    CO_TRY(co_await group.join());
+  }
   co_return ok();
 }
 
@@ -371,7 +391,8 @@ Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, Format
     co_await group.wait_until_fewer_than(32);
     group.spawn(refuse_a_record(device, other.region_table));
   }
-  co_return co_await group.join();
+  CO_TRY(co_await group.join());
+  co_return co_await refuse_any_tables(runtime, device);
 }
 
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options) {

@@ -6,7 +6,6 @@ import time
 import pytest
 from test_restored_superblock import TIMED, atsfs, stranger_on
 
-from known_issues import expect, known_issue
 from processes import program
 from san import San
 
@@ -132,11 +131,11 @@ def test_a_wiped_volume_of_two_files_and_odd_journals_is_not_formatted(tmp_path,
         assert "what is left of one" in atsfs("format", san.url, *TIMED).stderr
 
 
-@known_issue("0.2 put its tables after journals of any size")
-def test_nor_is_one_that_an_older_atsfs_has_made(tmp_path):
-    with San(tmp_path / "model", size="1G") as model, San(tmp_path / "wiped", size="1G") as san:
+@pytest.mark.parametrize("size, journals_mib", [("1G", 81), ("200T", 130_003)])
+def test_nor_is_one_that_an_older_atsfs_has_made(tmp_path, size, journals_mib):
+    with San(tmp_path / "model", size="1G") as model, San(tmp_path / "wiped", size=size) as san:
         assert atsfs("format", model.url, *TIMED).returncode == 0
         with stranger_on(model.url) as source, stranger_on(san.url) as stranger:
-            for table in range(6):  # where they were after 81 MiB of journals
-                stranger.write(83 * 2048 - 1920 + 128 * table, source.read(0), fua=True)
-        expect(atsfs("format", san.url, *TIMED).returncode != 0, "it was destroyed with no --force")
+            for table in range(6):  # where they were after those journals
+                stranger.write((journals_mib + 2) * 2048 - 1920 + 128 * table, source.read(0), fua=True)
+        assert "what is left of one" in atsfs("format", san.url, *TIMED).stderr

@@ -149,15 +149,9 @@ Task<Result<bool>> is_borne_out(const Reader& reader, const Geometry& geometry) 
   co_return census.own > census.foreign;
 }
 
-// Tables of any shape lie within `reach`, and have a record at three multiples of 64 KiB in a row:
-// the first of the directories, the name buckets and the xattrs, or more of one of those.
 Task<Status> require_no_other_tables(const Reader& reader) {
-  constexpr uint64_t step = 3 * 64 * KiB / sector_bytes;
-  Shape largest{.host_slots = max_host_slots,
-                .journal_capacity = max_journal_capacity,
-                .files = max_file_count,
-                .max_regions = 1 << 24};
-  const Sector reach = first_sector(Geometry(0, largest.make_room_for_journals()).first_data_block);
+  constexpr uint64_t step = step_to_any_tables;
+  const Sector reach = end_of_any_tables();
   std::optional<Sector> found;
   Reader::SectorVisitor look = [&](Sector address, std::span<const uint8_t> bytes) {
     const auto envelope = open_envelope(bytes);

@@ -146,6 +146,20 @@ OwnedCommand inquiry_page(uint8_t page, uint16_t bytes) {
 
 OwnedCommand read_capacity() { return asking_for(start(service_action_in_16, 0x10), 32); }
 
+OwnedCommand get_lba_status(Sector first) {
+  Command command = start(service_action_in_16, 0x12);
+  put_number(command.cdb, 2, 8, first.value);
+  return asking_for(command, 24);
+}
+
+// The first descriptor may begin before the sector that was asked about.
+uint64_t parse_unmapped(std::span<const uint8_t> data, Sector first) {
+  constexpr uint64_t deallocated = 1;
+  const uint64_t start = get_number(data, 8, 8), sectors = get_number(data, 16, 4);
+  if ((get_number(data, 20, 1) & 0x0F) != deallocated || start > first.value) return 0;
+  return sectors - std::min(sectors, first.value - start);
+}
+
 OwnedCommand read_caching_mode() {
   Command command = start(mode_sense_10, 0x08);  // without block descriptors
   command.cdb[2] = 0x08;

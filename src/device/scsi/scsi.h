@@ -56,6 +56,7 @@ OwnedCommand compare_and_write(Sector sector, const SectorBytes& expected,
 OwnedCommand inquiry();
 OwnedCommand inquiry_page(uint8_t page, uint16_t bytes = 252);
 OwnedCommand read_capacity();
+OwnedCommand get_lba_status(Sector first);
 OwnedCommand read_caching_mode();
 OwnedCommand read_control_mode();
 OwnedCommand report_port_groups();
@@ -85,6 +86,7 @@ bool is_cut_short(const Command& command, const Reply& reply);
 bool make_room_for_keys(std::span<const uint8_t> data, uint16_t& room);
 Result<std::vector<uint64_t>> parse_keys(std::span<const uint8_t> data);
 Result<bool> parse_is_reserved(std::span<const uint8_t> data);
+uint64_t parse_unmapped(std::span<const uint8_t> data, Sector first);  // sectors from there on
 
 enum class Remedy {
   none,       // the reply is the command's result
