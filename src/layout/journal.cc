@@ -1,6 +1,7 @@
 #include "layout/journal.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/hooks.h"
 
@@ -38,11 +39,41 @@ Result<std::optional<JournalPage>> decode_journal_page(std::span<const uint8_t> 
   return fail(has_unknown_change(bytes) ? newer_record(JournalPage::title, address) : page.error());
 }
 
+std::optional<Bytes> mend_journal_page(std::span<const uint8_t> bytes, const Geometry& geometry) {
+  if (bytes.empty()) return std::nullopt;
+  Envelope envelope;
+  JournalPage page;
+  Decoder decoder(bytes);
+  decoder(envelope);
+  if (std::popcount(envelope.volume_id ^ geometry.volume_id) > 1 || open_envelope(bytes)) {
+    return std::nullopt;
+  }
+  decoder(page);
+  Bytes mended(bytes.begin(), bytes.end());
+  if (decoder.fits()) {
+    std::ranges::fill(std::span(mended).last(decoder.rest().size()), 0);
+    if (open_envelope(mended)) return mended;
+    std::ranges::copy(bytes, mended.begin());
+  }
+  for (size_t bit = 0; bit < 8 * mended.size(); ++bit) {
+    mended[bit / 8] ^= 1 << bit % 8;
+    if (open_envelope(mended)) return mended;
+    mended[bit / 8] ^= 1 << bit % 8;
+  }
+  return std::nullopt;
+}
+
 JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& geometry,
                                    Incarnation owner, Sequence sequence) {
   for (int copy : {0, 1}) {
     if (copy == 1 && !guard("journal_has_a_second_copy")) break;
     auto page = decode_journal_page(copies[copy], geometry, owner, sequence);
+    if (!page || *page) return {std::move(page), copy};
+  }
+  for (int copy : {0, 1}) {
+    const auto mended = mend_journal_page(copies[copy], geometry);
+    if (!mended) continue;
+    auto page = decode_journal_page(*mended, geometry, owner, sequence);
     if (!page || *page) return {std::move(page), copy};
   }
   // Zeros show nothing: an array that has lost a page gives them too.

@@ -79,6 +79,10 @@ Result<std::optional<JournalPage>> decode_journal_page(std::span<const uint8_t> 
                                                        const Geometry& geometry, Incarnation owner,
                                                        Sequence sequence);
 
+// The page that these bytes were, if only one bit is wrong, or only what follows its records. The
+// checksum proves it. That it may have been cut off does no harm: it might have landed whole.
+std::optional<Bytes> mend_journal_page(std::span<const uint8_t> bytes, const Geometry& geometry);
+
 // Every page is written twice. An empty span stands for a copy that could not be read.
 using JournalCopies = std::array<std::span<const uint8_t>, 2>;
 
@@ -91,7 +95,7 @@ struct JournalLookup {
 };
 
 // The two-copy rule: the first copy that is that very page decides, and a page is absent only if
-// both were read and neither is.
+// both were read, and neither is or can be mended.
 JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& geometry,
                                    Incarnation owner, Sequence sequence);
 

@@ -38,6 +38,60 @@ void repair_and_mount(Scene& scene) {
   must(scene.mount(1));
 }
 
+// `spoil` gets each copy of the page that has the record of an acknowledged write.
+bool outlasts_damage_to_its_last_page(bool is_repaired,
+                                      std::function<void(Bytes&, int copy)> spoil) {
+  Scene scene;
+  const Geometry& geometry = scene.geometry();
+  const Incarnation host = scene.volume(0).incarnation();
+  if (is_repaired) must(scene.unmount(1));
+  auto handle = must(scene.run(scene.volume(0).open(scene.a)));
+  scene.write(*handle, 0);
+  scene.run_for(3s);
+  scene.write(*handle, 2);
+  scene.crash(0);
+  Bytes page(page_bytes);
+  Sequence last = scene.peek<SlotRecord>(geometry.slot(host.slot)).bulletin.journal_tail;
+  for (;; ++last) {
+    scene.array().peek(geometry.journal(host.slot, last + 1), page);
+    if (!*decode_journal_page(page, geometry, host, last + 1)) break;
+  }
+  for (int copy : {0, 1}) {
+    scene.array().peek(geometry.journal(host.slot, last, copy), page);
+    spoil(page, copy);
+    scene.array().poke(geometry.journal(host.slot, last, copy), page);
+  }
+  if (is_repaired) must(scene.repair());
+  if (is_repaired) must(scene.mount(1));
+  scene.run_for(1min);
+  return scene.has_data(1, "/a.raw", 2);
+}
+
+TEST(LastJournalPage, IsMendedIfABitIsWrongInEachCopy) {
+  for (const bool is_repaired : {false, true}) {
+    for (size_t byte :
+         {0, 14, 28, 50, 60, 4000}) {  // checksum, volume, sequence, count, record, rest
+      EXPECT_TRUE(outlasts_damage_to_its_last_page(is_repaired, [&](Bytes& page, int copy) {
+        page[byte] ^= 2 << copy;
+      })) << byte;
+    }
+  }
+}
+
+TEST(LastJournalPage, IsMendedIfOnlySectorsAfterItsRecordsAreLost) {
+  for (const bool is_repaired : {false, true}) {
+    EXPECT_TRUE(outlasts_damage_to_its_last_page(is_repaired, [](Bytes& page, int) {
+      std::fill(page.begin() + sector_bytes, page.end(), 0x5A);
+    }));
+  }
+}
+
+// A known issue. A write that is cut off may leave the same, and then a takeover must go on.
+TEST(LastJournalPage, IsStillLostInSilenceIfBothCopiesAreDestroyed) {
+  EXPECT_FALSE(outlasts_damage_to_its_last_page(
+      false, [](Bytes& page, int) { std::ranges::fill(page, 0x5A); }));
+}
+
 TEST(DamagedTakeover, GoesOnAndKeepsTheData) {
   for (const bool is_the_lease : {true, false}) {
     Scene scene;

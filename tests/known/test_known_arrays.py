@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import subprocess
 import time
 from urllib.parse import urlsplit
 
@@ -38,22 +37,6 @@ def test_timed_fencing_keeps_out_a_write_that_is_later_than_it_allows():
     done = run(program("atsfs-sim"), "scenario", "timed_fencing_fails_beyond_its_delay", check=False)
     assert done.returncode in (0, BROKEN_PROMISE), done.stderr
     expect(done.returncode == 0, done.stderr)
-
-
-@known_issue("a journal whose last pages are damaged in both copies seems to end earlier")
-def test_the_loss_of_a_journals_last_page_is_not_silent(cast):
-    lab = cast.lab(cache="protected")
-    host, peer = lab.hosts
-    writer = cast.holder(host.mount / "image").do("os.ftruncate(f, GiB)")
-    writer.do(f"os.pwrite(f, b'A' * {PIECE}, 0); os.fsync(f)")
-    time.sleep(3)
-    lab.san.fault("flip-bit", host=host.name, op="write", sectors=f"0+{place_of_write(lab, PIECE)}")
-    writer.do("os.pwrite(f, b'B' * 4096, MiB); os.fsync(f)")
-    host.kill()
-    with contextlib.suppress(subprocess.TimeoutExpired):  # damage to more than the journal can stop a takeover
-        lab.atsfs("evict", peer.mount, host.name, check=False, timeout=30)
-    read = outcome(cast.program(peer.mount), "answer = os.pread(os.open('image', os.O_RDONLY), 1, MiB)")
-    expect(read != b"\0", "an fsynced write reads as zeros")
 
 
 @known_issue("only heartbeats date the LUN")

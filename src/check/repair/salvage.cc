@@ -22,7 +22,9 @@ Task<Result<Ring>> read_ring(const Reader& reader, SlotIndex slot) {
     const uint32_t count = geometry.journal_run(first, pages_per_read);
     CO_ASSIGN(const auto run, co_await JournalRun::read(reader, slot, first, count));
     for (uint32_t index = 0; index < 2 * count; ++index) {
-      const auto bytes = run.copies(index / 2)[index % 2];
+      auto bytes = run.copies(index / 2)[index % 2];
+      const auto mended = mend_journal_page(bytes, geometry);
+      if (mended) bytes = *mended;
       if (bytes.empty()) ring.unreadable.insert(geometry.journal(slot, first + index / 2));
       const auto envelope = bytes.empty() ? std::nullopt : open_envelope(bytes);
       if (!envelope || envelope->stamp.author.slot != slot) continue;

@@ -406,6 +406,20 @@ SCENARIO(a_block_that_only_a_lost_record_mapped_is_not_read) {
   stage.finish({});
 }
 
+// One wrong bit would be mended.
+void destroy_damaged_pages(Stage& stage, SlotIndex slot) {
+  const Geometry& geometry = stage.cluster.geometry();
+  Bytes page(page_bytes);
+  for (Sequence sequence; sequence.value < geometry.journal_capacity; ++sequence) {
+    for (int copy : {0, 1}) {
+      const Sector first = geometry.journal(slot, sequence, copy);
+      stage.cluster.array().peek(first, page);
+      if (is_all_zeros(page) || open_envelope(page)) continue;
+      stage.cluster.array().poke(first, Bytes(page_bytes, 0x5A));
+    }
+  }
+}
+
 // Both copies of a discard's page are bad, so the journal seems to end after the block was mapped.
 SCENARIO(a_journal_that_is_misread_leads_into_no_reused_block) {
   for (Duration phase : {0ms, 250ms, 500ms, 750ms}) {
@@ -427,6 +441,7 @@ SCENARIO(a_journal_that_is_misread_leads_into_no_reused_block) {
                                   .count = 1});
     }
     stage.must(image.zero(0, block_bytes, ZeroMode::punch, true));
+    destroy_damaged_pages(stage, stage.life(0).volume().incarnation().slot);
     stage.must(other.write(100 * block_bytes, page_bytes));
     const auto reader = stage.cluster.run(stage.client(1).open(image.id()));
     if (reader) (void)stage.cluster.run((*reader)->read(0, KiB));
