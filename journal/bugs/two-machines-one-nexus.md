@@ -9,8 +9,8 @@ landed under the clone's key.
 
 **Fix.** A kernel path that has a key can read. So before it registers, a daemon reads the slots, finds out which key the
 path has, and refuses if that is a mounted host's of another name. To refuse afterwards would hide the mistake from the
-next attempt. Still open: a twin with the same host name looks just like a reboot, one that comes after the original's
-takeover finds no key, and a command that writes does not know its host's name.
+next attempt. Still open: a twin with the same host name looks just like a reboot, and one that comes after the original's
+takeover finds no key.
 
 No fix can close that. The frozen machine's kernel logs in again and sends its queue without asking any program, and the
 array admits it under whatever key the nexus has. So the second machine must not register at all. But all that it can
@@ -28,4 +28,4 @@ after the takeover, and was not built.
 **Attacks.** A clone with another host name is refused. It still mounted, and 6 of 8 fsynced files were overwritten,
 once `atsfs status` or `evict` had run on it. One new fault was found: after an interrupted `atsfs grow` on the device,
 its own machine was refused.
-[`status`](status-lets-a-twin-mount.md) and [`grow`](interrupted-command-blocks-the-mount.md) are mended; `evict` is open.
+[`status`](status-lets-a-twin-mount.md) and [`grow`](interrupted-command-blocks-the-mount.md) are mended, and so is `evict`.

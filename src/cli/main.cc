@@ -36,6 +36,10 @@ int run(int argument_count, char** arguments) {
   // down. Turn it on when a mount says so. See journal/changing-paths.md.
   app.add_flag("--shared-registrations", login_options().device.shared_registrations,
                "The array gives several paths of a host one reservation key");
+  app.add_option("--this-host", this_host(),
+                 "The host that this machine last mounted as, whose key a command may replace on a "
+                 "kernel device (as for a mount)")
+      ->type_name("NAME");
   app.add_option("--started-in", starting_directory())->group("");  // only a keeper gives it
 
   std::ranges::sort(all_commands(), {}, &Command::name);
@@ -58,6 +62,8 @@ int run(int argument_count, char** arguments) {
   std::string name = app.get_subcommands().front()->get_name();
   // These have no settings, and must start even if their file has been spoilt meanwhile.
   Status configured = name == "keep" || name == "fd-proxy" ? ok() : apply_config(app, config_file);
+  const CLI::Option& host = *app.get_subcommand("mount")->get_option("--host");
+  if (this_host().empty() && host.count() > 0) this_host() = host.results().back();
   Result<int> code = configured ? actions[name]() : fail(configured.error());
   if (Status printed = finish_output(); code && !printed) code = fail(printed.error());
   if (!code) say(stderr, "atsfs {}: {}\n", name, code.error().message);

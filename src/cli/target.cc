@@ -3,6 +3,7 @@
 #include <unistd.h>
 #include "cli/version.h"
 
+#include <asio/ip/host_name.hpp>
 #include <asio/signal_set.hpp>
 #include <functional>
 
@@ -21,6 +22,9 @@ constexpr Duration longest_cleanup = 3s;
 OpenOptions options_for(const std::string& url) {
   OpenOptions options = login_options();
   options.url = url;
+  const std::string name = asio::ip::host_name();
+  options.device.key_owners =
+      key_owners_for(this_host().empty() ? name.substr(0, name.find('.')) : this_host());
   return options;
 }
 
@@ -67,6 +71,11 @@ Task<Result<int>> join_and_run(Rejoiner& rejoiner, const MemberWork& work) {
 OpenOptions& login_options() {
   static OpenOptions options;
   return options;
+}
+
+std::string& this_host() {
+  static std::string name;
+  return name;
 }
 
 Result<Target> resolve_target(const std::string& argument) {

@@ -26,6 +26,9 @@ struct Target {
 // else what the daemon behind a resolved mountpoint uses. It has no URL.
 OpenOptions& login_options();
 
+// The host that this machine is or was, if that is not the machine's name.
+std::string& this_host();
+
 Result<Target> resolve_target(const std::string& argument);
 
 // Runs `work` on a Device with a path identity and an observer's key of its own, so that no host's

@@ -181,7 +181,7 @@ def test_a_restart_resets_the_lun_if_an_observer_took_the_old_key(mounted):
     old_keys = keys_so_far(lab)
     host.json("hosts", MAP)
     assert old_keys_left()
-    assert host.attempt(f"atsfs format {MAP} --force --skip-qualify")[0] == 1
+    assert host.attempt(f"atsfs format {MAP} --force --skip-qualify --this-host {NAME}")[0] == 1
     assert not old_keys_left()
     start = end_of_audit(lab)
     assert host.start()
@@ -438,10 +438,9 @@ def test_nor_does_a_command_that_only_reads(mounted, tmp_path):
     assert not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second", f"atsfs ls {MAP}")
 
 
-@known_issue("a command that writes cannot tell a clone from its own machine after a reboot")
 def test_nor_does_a_command_that_writes(mounted, tmp_path):
-    expect(not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second", f"atsfs evict {MAP} {NAME}"),
-           "its key admits the other machine's writes")
+    refused = f"! atsfs evict {MAP} {NAME}"
+    assert not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second", refused)
 
 
 @known_issue("a clone with the same host name too looks like a reboot")

@@ -148,7 +148,8 @@ Task<Status> SharedKeys::check_key_is_no_strangers(Link& link,
     co_return fail(Code::invalid,
                    "the array takes this machine for host {0}, so neither could fence the other. "
                    "Give each its own name in /etc/iscsi/initiatorname.iscsi, or its own WWPNs. If "
-                   "{0} was this very machine, 'atsfs evict' it; that is unsafe while another "
+                   "{0} was this very machine, give '--this-host {0}' to 'atsfs evict' or another "
+                   "command; that is unsafe while another "
                    "machine with this name is on",
                    names[owner_of(key)]);
   }
