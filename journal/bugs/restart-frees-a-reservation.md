@@ -10,7 +10,8 @@ every block past the end.
 
 **Fix.** In a tenure that a restart has adopted, the scrub zeroes those blocks in place: a truncate that the restart cut
 short is made again, and frees its own. Still open: after a takeover a reservation cannot be told from what a truncate has
-left. That takes a new field in the root page.
+left. That takes a mark in the root page. To keep both after a takeover was tried, and passes 200 seeds, but was not kept: a
+truncate that a crash cuts short, and each crashed append, would then hold its blocks for good.
 
 **Test.** `test_a_reservation_outlives_a_restart` and `test_a_reservation_outlives_a_restart_and_a_close`, in
 `tests/filesystem/test_ends_of_files.py`, lose the space without the fix. `test_a_reservation_outlives_a_crash` is expected
