@@ -29,24 +29,38 @@ void forget_opens(Request request) {
   }
 }
 
+// Else a seek may be that of a second open.
+bool is_alone_in_its_process(const Opening& opening) {
+  return std::ranges::none_of(opening.file.openings, [&](const Opening& other) {
+    return &other != &opening && !other.closing && !other.marks.flushed &&
+           other.handle->token().process == opening.handle->token().process;
+  });
+}
+
 // QEMU seeks to the end of an image as it opens it, after it has resized it, and as it takes it up
 // after a switchover. With no locks, that is the only sign of a source whose migration has failed.
-bool may_show_a_guest_running_on(Opening& seeking) {
+bool shows_a_guest_running_on(Opening& seeking) {
   const bool follows_a_resize = std::exchange(seeking.has_truncated, false);
-  return runs_a_guest(seeking.program()) && !follows_a_resize &&
+  const Token& token = seeking.handle->token();
+  if (!runs_a_guest(seeking.program()) || follows_a_resize) return false;
+  const bool has_locks =
+      token.has_run || seeking.file.locks->holds_exactly(seeking.id(), qemu_reads);
+  const bool is_one_more = !has_locks && is_alone_in_its_process(seeking) &&
+                           seeking.handle->count_seek() && guard("seeks_are_counted");
+  return token.access == Access::none && (token.has_changed || is_one_more) &&
          guard("seek_shows_a_source_running_on");
 }
 
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
   forget_opens(request);
-  const bool may_run_on = info.fh && may_show_a_guest_running_on(request.opening(info.fh));
-  // An error in noting that would keep the guest from running.
-  if (may_run_on) (void)co_await request.opening(info.fh).handle->note_running_on();
+  const bool runs_on = info.fh && shows_a_guest_running_on(request.opening(info.fh));
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
-  // To wait for its resume would also refuse a target that is started meanwhile.
-  if (may_run_on && request.opening(info.fh).handle->is_suspended())
-    (void)co_await volume->note_lost_guest_running_on(request.opening(info.fh).handle->token());
+  if (runs_on) {
+    // An error in noting that would keep the guest from running.
+    (void)co_await volume->note_running_on(*request.opening(info.fh).handle);
+    co_await request.filesystem.size_refresher.wait_for_notice(inode);
+  }
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
   // Only lseek names its descriptor here.
   if (info.fh) {

@@ -321,10 +321,11 @@ void Handle::hand_over() {
   });
 }
 
-Task<Status> Handle::note_running_on() {
-  if (is_suspended() || !user_->has_changed || user_->access != Access::none) co_return ok();
-  const std::shared_ptr<Image> image = image_;
-  co_return co_await image->lease_holder().note_running_on();
+bool Handle::count_seek() {
+  const bool may_arrive = token().program == Program::incoming_guest && !token().has_written;
+  if (token().seeks >= 1 + may_arrive) return true;
+  user_->amend([](Token& next) { ++next.seeks; });
+  return false;
 }
 
 std::shared_ptr<Shortcut> Handle::shortcut() { return image_->shortcut(*user_); }

@@ -114,8 +114,9 @@ class Handle {
   Status reopen(const Handle& earlier);
   // The guest has stopped, and may go on elsewhere, or in another process of this host.
   void hand_over();
-  // It goes on after a switchover. This tells its targets, if it has kept the lease with no lock.
-  Task<Status> note_running_on();
+  // For each seek to the end but a resize's. True if QEMU has made it before at its open, and at
+  // its arrival if it had one.
+  bool count_seek();
 
   const Token& token() const;
   // `keep` is called at once, and at each change before anything depends on it. No read, and no

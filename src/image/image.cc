@@ -31,7 +31,8 @@ Claimant claimant_of(const User& user, Purpose purpose, const HostSession& sessi
           .is_too_late = token.is_too_late,
           .program = token.program,
           .is_being_woken = user.is_suspended,
-          .arrived_during = token.is_yet_to_arrive() ? token.opened_during : Tenure{}};
+          .arrived_during = token.is_yet_to_arrive() ? token.opened_during : Tenure{},
+          .harmless_cancellation = token.harmless_cancellation()};
 }
 
 // Holds for the workers what each of their requests would hold on the core.

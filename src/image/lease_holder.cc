@@ -411,10 +411,10 @@ Task<Status> LeaseHolder::note_running_on() {
   co_return state_ == writing ? co_await lease_.note_running_on() : ok();
 }
 
-Task<Status> LeaseHolder::note_lost_guest_running_on(Hold rival) {
+Task<Status> LeaseHolder::note_running_on(Token guests, std::function<void(uint32_t)> tell) {
   auto step = co_await steps_.acquire();
-  if (context_.closing) co_return ok();
-  co_return co_await lease_.note_lost_guest_running_on(rival);
+  if (context_.closing || users_.is_written_by_other_than(guests.process)) co_return ok();
+  co_return co_await lease_.note_running_on(guests, std::move(tell));
 }
 
 Task<Status> LeaseHolder::forget_stranded_guests() {

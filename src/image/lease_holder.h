@@ -69,7 +69,7 @@ class LeaseHolder {
   Task<Status> note_sharing();
   void note_stranded_guest() { lease_.note_stranded_guest(); }
   Task<Status> note_running_on();
-  Task<Status> note_lost_guest_running_on(Hold rival);
+  Task<Status> note_running_on(Token guests, std::function<void(uint32_t)> tell);
   Task<Status> forget_stranded_guests();
   Task<Status> list_stranded_guest(GuestsHold guest);
   Task<Status> strike_off_ended_guests();  // if the lease is held

@@ -291,13 +291,18 @@ Task<Status> Lease::note_running_on() {
   co_return co_await amend(cancel_for_good);
 }
 
-Task<Status> Lease::note_lost_guest_running_on(Hold rival) {
+Task<Status> Lease::note_running_on(Token guests, std::function<void(uint32_t)> tell) {
   if (!session_.has(Feature::stale_guests)) co_return ok();
   CO_TRY(co_await load_with_its_hosts(Purpose::read));
   co_return co_await claim_.update([&](LeaseRecord& next) {
     const bool is_free = next.background || context_.registry.has_ended(next.writer);
-    const bool was_the_last = next.last_holder == host_tag() && next.earlier_hold == rival;
-    if (!is_generation(next, file_) || !is_free || !was_the_last) return Decision::leave;
+    // Its own lease may still be on its way out, and so may that of the source that it came from.
+    const bool is_its_sources =
+        guests.program == Program::incoming_guest && guests.is_yet_to_arrive();
+    const bool is_anothers = !is_free && (next.is_locked || !(is_ours(next) || is_its_sources));
+    if (!is_generation(next, file_) || is_anothers || !may_run_on(guests, next, host_tag()))
+      return Decision::leave;
+    tell(next.handoffs + 1);
     cancel_for_good(next);
     return Decision::write;
   });

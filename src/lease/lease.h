@@ -2,6 +2,8 @@
 // LeaseHolder decides when a lease is needed. One call at a time, except for record_root().
 #pragma once
 
+#include <functional>
+
 #include "lease/context.h"
 #include "lease/file_records.h"
 #include "lease/guests_hold.h"
@@ -61,8 +63,9 @@ class Lease {
   Task<Status> cancel_successor(Incarnation successor);  // if it is the one that is named
   // The writer's guest has no lock, and goes on after a switchover. Its targets are left over.
   Task<Status> note_running_on();
-  // The same needs no lease if a fence took that, and nobody has held it since `rival` but we.
-  Task<Status> note_lost_guest_running_on(Hold rival);
+  // The same for a guest that has no lease. It does nothing if that guest would be refused, or the
+  // writer is neither its source nor itself. Otherwise `tell` is first given the cancellation.
+  Task<Status> note_running_on(Token guests, std::function<void(uint32_t)> tell);
   // A restart adopts the names of open files (volume/adoption.h), and the rest at their next open.
   bool names_an_earlier_life(const LeaseRecord& lease) const;
   Task<Status> inherit_name();

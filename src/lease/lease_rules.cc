@@ -16,9 +16,9 @@ bool may_be_the_target(const LeaseRecord& lease, Claimant claimant) {
   const bool is_too_late = claimant.is_too_late && *claimant.handoffs_at_open == lease.handoffs &&
                            guard("forgotten_name_lapses");
   const bool is_left_over =
-      claimant.arrived_during != Tenure{} &&
-      (lease.carried_on.is_anothers(lease.last_held_in, claimant.arrived_during) ||
-       *claimant.handoffs_at_open < lease.last_cancellation);
+      (claimant.arrived_during != Tenure{} &&
+       lease.carried_on.is_anothers(lease.last_held_in, claimant.arrived_during)) ||
+      claimant.harmless_cancellation.value_or(UINT32_MAX) < lease.last_cancellation;
   return !is_left_behind && !is_too_late && !is_left_over;
 }
 

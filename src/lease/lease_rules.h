@@ -27,8 +27,9 @@ struct Claimant {
   std::optional<uint32_t> handoffs_at_open;  // if it is open for writing
   bool is_too_late = false;                  // for the last of those
   Program program = Program::unknown;
-  bool is_being_woken = false;  // it takes back what it had
-  Tenure arrived_during;        // if it may be a guest that has yet to run
+  bool is_being_woken = false;                    // it takes back what it had
+  Tenure arrived_during;                          // if it may be a guest that has yet to run
+  std::optional<uint32_t> harmless_cancellation;  // as its Token says
 
   // An open is not yet open for writing as it truncates, and no guest's does that.
   bool may_be_a_new_guest() const { return age == Age::fresh && handoffs_at_open; }

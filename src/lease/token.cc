@@ -61,9 +61,10 @@ bool is_left_behind(const Token& token, const Finding& disk) {
 // With no lock there is no Occasion::run. A source that keeps its descriptor goes on in the same
 // tenure after a failed migration, so only the cancellation of the name tells of that.
 bool is_left_over(const Token& token, const Finding& disk) {
-  return token.stage == Stage::fresh && token.is_yet_to_arrive() &&
-         (is_written_since_arrival(disk, token.opened_during) ||
-          token.handoffs_at_open < disk.cancellation) &&
+  const bool is_cancelled = token.harmless_cancellation().value_or(UINT32_MAX) < disk.cancellation;
+  const bool is_late =
+      token.is_yet_to_arrive() && is_written_since_arrival(disk, token.opened_during);
+  return token.stage == Stage::fresh && (is_cancelled || is_late) &&
          guard("left_over_target_is_superseded");
 }
 
@@ -138,6 +139,15 @@ Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
   std::unreachable();
 }
 
+bool may_run_on(const Token& token, const LeaseRecord& lease, HostTag host) {
+  const Finding disk{.last_written_in = lease.last_hold_by_other_than(host).tenure,
+                     .carried_on = lease.carried_on,
+                     .cancellation = lease.last_cancellation,
+                     .arrival = lease.last_arrival_on_other_than(host)};
+  return token.stage != Stage::superseded && !token.has_let_go &&
+         judge_lease(token, disk) == Verdict::go_on;
+}
+
 bool is_taken(const Token& token, const Finding& disk) {
   const Verdict verdict = judge_resume(token, disk);
   return token.needs_writer() &&
@@ -209,6 +219,8 @@ Token having_reopened(Token token, const Token& earlier) {
   token.has_run = earlier.has_run;
   token.has_written = earlier.has_written;
   token.may_only_read = earlier.may_only_read;
+  token.seeks = earlier.seeks;
+  token.own_cancellation = earlier.own_cancellation;
   token.has_handed_over = earlier.has_handed_over;
   token.seen_at_hand_over = earlier.seen_at_hand_over;
   if (earlier.stage == Stage::fresh) return token;

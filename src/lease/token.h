@@ -10,6 +10,7 @@
 // - A Token is plain data. Any process of the same host can make a Handle from it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string_view>
@@ -77,6 +78,8 @@ struct Token {
   bool has_written = false;                // ever, as a guest's
   bool is_too_late = false;    // it was opened too long after the last of those to be its target
   bool may_only_read = false;  // it may be the target of a stale guest: see Handle::check_source()
+  uint8_t seeks = 0;           // to the end, as far as they matter: see Handle::count_seek()
+  uint32_t own_cancellation = 0;  // the last that its guest has made, by going on
 
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
@@ -84,6 +87,12 @@ struct Token {
   // It may be a migration's target, and has shown no sign that its guest runs.
   bool is_yet_to_arrive() const {
     return is_guests && opened_during != Tenure{} && !has_run && !has_written;
+  }
+  // If it may be a target, even of a source that had no lease: the last that does not refuse it.
+  std::optional<uint32_t> harmless_cancellation() const {
+    const bool is_incoming = program == Program::incoming_guest && !has_run && !has_written;
+    if (!is_incoming && !is_yet_to_arrive()) return std::nullopt;
+    return std::max(handoffs_at_open, own_cancellation);
   }
   // It wrote the file, or ran on it, and no longer holds it: as a migration's source.
   bool has_given_it_up() const {
@@ -98,6 +107,7 @@ struct Token {
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
     codec(self.is_guests);
     codec(self.program, self.has_written, self.may_only_read);
+    codec(self.seeks, self.own_cancellation);
   }
 };
 
@@ -159,6 +169,9 @@ enum class Verdict {
 };
 
 Verdict judge(const Token& token, const Finding& disk, Occasion occasion);
+// By the record alone, in which any hold counts as a write: its guest could take the lease and go
+// on.
+bool may_run_on(const Token& token, const LeaseRecord& lease, HostTag host);
 // Another host has had the file since a takeover took it from the token's writer.
 bool is_taken(const Token& token, const Finding& disk);
 // Code::superseded. `rival` is the name of the host in the Finding.

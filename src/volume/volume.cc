@@ -445,12 +445,16 @@ void Volume::tend_stranded_guests(std::map<FileId, GuestsHold> stopped) {
 
 void Volume::hurry() { parts_->context.is_hurried = true; }
 
-Task<Status> Volume::note_lost_guest_running_on(Token guests) {
-  const bool had_it_with_no_lock = guests.has_changed && guests.access == Access::none;
-  if (!had_it_with_no_lock || guests.lineage.history != parts_->context.lineage.history)
-    co_return ok();
-  const std::shared_ptr<Image> image = parts_->images.get(guests.file);
-  co_return co_await image->lease_holder().note_lost_guest_running_on(guests.rival);
+Task<Status> Volume::note_running_on(Handle& handle) {
+  const Token token = handle.token();
+  if (token.lineage.history != parts_->context.lineage.history) co_return ok();
+  const std::shared_ptr<Image> image = parts_->images.get(token.file);
+  if (!handle.is_suspended() && handle.user().has_changed)
+    co_return co_await image->lease_holder().note_running_on();
+  auto tell = [&](uint32_t cancellation) {
+    handle.user().amend([=](Token& next) { next.own_cancellation = cancellation; });
+  };
+  co_return co_await image->lease_holder().note_running_on(token, tell);
 }
 
 Task<Status> Volume::forget_stranded_guests(FileId file) {

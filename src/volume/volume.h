@@ -186,8 +186,9 @@ class Volume {
   // The name of a host on which a guest that has lost the file may live, or nothing.
   Task<Result<std::string>> host_of_lost_guest(FileId file);
   Task<Status> forget_stranded_guests(FileId file);
-  // Handle::note_running_on(), for the token of a handle that is suspended.
-  Task<Status> note_lost_guest_running_on(Token guests);
+  // Its guest has no lock, and goes on after a switchover. This tells its targets. The handle may
+  // be suspended, for to wait for its resume would also refuse a target that is started meanwhile.
+  Task<Status> note_running_on(Handle& handle);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);
   // How long the takeover of the file's writer may take. Zero unless that is another host, and

@@ -505,6 +505,69 @@ def test_nor_can_it_after_a_mishap_of_its_source(cast, mishap):
     assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
 
 
+def arrived(cast, lab, source, disk, path):
+    """A guest that has migrated with no locks, and written nothing since. Its source lives on."""
+    name_successor(lab, path)
+    guest = cast.target(disk)
+    assert source.migrates_to(guest)
+    wait_until(lambda: guest.status() == "running", "the target to run", 120)
+    return guest
+
+
+@pytest.mark.parametrize("way", [blockdev, drive])
+@pytest.mark.parametrize("its_source", ["was booted", "had arrived", "wrote meanwhile", "was restarted", "was fenced"])
+def test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_not_written(cast, way, its_source):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    if its_source == "had arrived":
+        first = cast.qemu(way(there, locking="off"))
+        source = arrived(cast, lab, first, way(here, locking="off"), here)
+        first.quit()
+    else:
+        source = cast.qemu(way(here, locking="off"))
+    name_successor(lab, there)
+    target = cast.target(way(there, locking="off"), "-S")
+    if its_source == "wrote meanwhile":
+        writing(source)
+    assert source.migrates_to(target)
+    if its_source == "was restarted":
+        host.kill_daemon(RESTART).start()
+    if its_source == "was fenced":
+        fence(lab, host)
+    source.qmp("cont")
+    if its_source == "was fenced":
+        lab.atsfs("resume", host.mount)
+        source.qmp("cont")
+    writing(source, "B")
+    target.qmp("cont")
+    assert not target.writes("C", MiB)
+    writing(source, "B").quit()
+    assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
+
+
+@pytest.mark.parametrize("way", [blockdev, drive])
+@pytest.mark.parametrize("first_has_written", [False, True])
+def test_but_a_guest_that_never_writes_keeps_its_disk_through_failures_and_migrations(cast, way, first_has_written):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    first = cast.qemu(way(here, locking="off"))
+    if first_has_written:
+        writing(first)
+    guest = arrived(cast, lab, first, way(there, locking="off"), there)
+    left_over = cast.target(way(third, locking="off"), "-S")
+    assert guest.migrates_to(left_over)
+    guest.qmp("cont")
+    first.quit()
+    wait_until_free(lab, here)
+    assert not left_over.writes("C", MiB) and guest.reads("\0", 0)
+    last = cast.target(way(here, locking="off"))  # it waits through the next one's arrival
+    guest = arrived(cast, lab, guest, way(third, locking="off"), third)
+    name_successor(lab, here)
+    assert guest.migrates_to(last)
+    wait_until(lambda: last.status() == "running", "the target to run", 120)
+    assert last.writes("B", MiB)
+
+
 def test_but_the_next_target_of_a_source_that_was_fenced_gets_the_disk(cast):
     lab = cast.lab()
     host, (here, there) = lab.hosts[0], images(lab)

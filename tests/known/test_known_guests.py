@@ -74,21 +74,6 @@ def test_nor_can_one_that_had_only_read_its_disk(cast):
     expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
 
 
-@known_issue("a target is judged by who held the image as it started, and nobody did")
-def test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_not_written(cast):
-    lab = cast.lab()
-    here, there = images(lab)
-    source = cast.qemu(blockdev(here, locking="off"))
-    name_successor(lab, there)
-    target = cast.target(blockdev(there, locking="off"), "-S")
-    assert source.migrates_to(target)
-    source.qmp("cont")
-    writing(source, "B").quit()
-    target.qmp("cont")
-    target.writes("C", MiB)
-    expect(peek(there, MiB) == b"B", "it overwrote what its source had flushed")
-
-
 @known_issue("a QEMU that takes no locks gets no lease on a backing image that is being written")
 def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
     lab = cast.lab()
