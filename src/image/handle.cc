@@ -321,9 +321,17 @@ void Handle::hand_over() {
   });
 }
 
+Task<Status> Handle::let_go() {
+  user_->amend([](Token& next) { next.has_let_go = true; });
+  if (is_suspended()) co_return ok();
+  recall_shortcut();
+  user_->forget_changes();
+  const std::shared_ptr<Image> image = image_;
+  co_return co_await image->lease_holder().settle();
+}
+
 bool Handle::count_seek() {
-  const bool may_arrive = token().program == Program::incoming_guest && !token().has_written;
-  if (token().seeks >= 1 + may_arrive) return true;
+  if (token().seeks > 0 && !token().awaits_a_switchover()) return true;
   user_->amend([](Token& next) { ++next.seeks; });
   return false;
 }

@@ -117,6 +117,7 @@ class Handle {
   // For each seek to the end but a resize's. True if QEMU has made it before at its open, and at
   // its arrival if it had one.
   bool count_seek();
+  Task<Status> let_go();  // it never writes again, nor does its guest read
 
   const Token& token() const;
   // `keep` is called at once, and at each change before anything depends on it. No read, and no

@@ -205,6 +205,11 @@ Task<Status> Image::end_turn() {
   co_return co_await publish();  // a user that takes no turns may keep the lease
 }
 
+void Image::refuse_targets_of(Process source) {
+  users_.refuse_targets_of(source);
+  if (content()) content()->shortcuts().recall_all();
+}
+
 Task<Status> Image::adopt(User& user) {
   CO_TRY(co_await lease_holder_.adopt());
   user.has_changed = lease_holder_.lease().is_writer();

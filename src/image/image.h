@@ -54,6 +54,7 @@ class Image : public std::enable_shared_from_this<Image> {
   // For locks. Afterwards other hosts see every change that has returned here, and the users that
   // take turns no longer keep them from writing.
   Task<Status> end_turn();
+  void refuse_targets_of(Process source);  // those on this host
   // Holds for `user` whatever lease an earlier life has passed to this one.
   Task<Status> adopt(User& user);
 

@@ -96,12 +96,25 @@ class Users {
 
   // This host's own writes are no news to a handle, but another guest's are to a left-over target.
   void note_guests_change(User& writer, const Finding& disk, Tenure tenure) {
+    const bool may_arrive = writer.token.may_be_a_target();
     writer.amend([](Token& next) { next.has_written = true; });
     if (writer.token.program == Program::qemu_img) return;  // it may only resize the disk
     for (User& user : users_) {
       const bool is_left_over = !user.is_suspended && user.token.is_yet_to_arrive() &&
                                 user.token.process != writer.token.process &&
                                 disk.carried_on.is_anothers(tenure, user.token.opened_during);
+      if (is_left_over) user.amend([](Token& next) { next.stage = Stage::superseded; });
+      const bool may_be_its_source =
+          user.token.process != writer.token.process && !user.token.awaits_a_switchover();
+      if (may_arrive && may_be_its_source)
+        user.amend([](Token& next) { next.is_overtaken = true; });
+    }
+  }
+  // That guest goes on after a switchover. No lease has to change hands for a target on this host.
+  void refuse_targets_of(Process source) {
+    for (User& user : users_) {
+      const bool is_left_over = user.token.may_be_a_target() && user.token.process != source &&
+                                guard("local_target_is_left_over");
       if (is_left_over) user.amend([](Token& next) { next.stage = Stage::superseded; });
     }
   }

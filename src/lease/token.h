@@ -80,6 +80,7 @@ struct Token {
   bool may_only_read = false;  // it may be the target of a stale guest: see Handle::check_source()
   uint8_t seeks = 0;           // to the end, as far as they matter: see Handle::count_seek()
   uint32_t own_cancellation = 0;  // the last that its guest has made, by going on
+  bool is_overtaken = false;      // another QEMU of this host, which may be its target, has written
 
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
@@ -88,10 +89,14 @@ struct Token {
   bool is_yet_to_arrive() const {
     return is_guests && opened_during != Tenure{} && !has_run && !has_written;
   }
-  // If it may be a target, even of a source that had no lease: the last that does not refuse it.
+  // Likewise by its command line, which also holds if its source had no lease.
+  bool may_be_a_target() const {
+    return program == Program::incoming_guest && !has_run && !has_written;
+  }
+  bool awaits_a_switchover() const { return may_be_a_target() && seeks < 2; }
+  // If it is yet to arrive, or may be a target: the last cancellation that does not refuse it.
   std::optional<uint32_t> harmless_cancellation() const {
-    const bool is_incoming = program == Program::incoming_guest && !has_run && !has_written;
-    if (!is_incoming && !is_yet_to_arrive()) return std::nullopt;
+    if (!may_be_a_target() && !is_yet_to_arrive()) return std::nullopt;
     return std::max(handoffs_at_open, own_cancellation);
   }
   // It wrote the file, or ran on it, and no longer holds it: as a migration's source.
@@ -107,7 +112,7 @@ struct Token {
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
     codec(self.is_guests);
     codec(self.program, self.has_written, self.may_only_read);
-    codec(self.seeks, self.own_cancellation);
+    codec(self.seeks, self.own_cancellation, self.is_overtaken);
   }
 };
 

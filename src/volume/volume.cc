@@ -447,12 +447,16 @@ void Volume::hurry() { parts_->context.is_hurried = true; }
 
 Task<Status> Volume::note_running_on(Handle& handle) {
   const Token token = handle.token();
+  if (token.is_overtaken && guard("overtaken_source_lets_go")) co_return co_await handle.let_go();
   if (token.lineage.history != parts_->context.lineage.history) co_return ok();
   const std::shared_ptr<Image> image = parts_->images.get(token.file);
-  if (!handle.is_suspended() && handle.user().has_changed)
+  if (!handle.is_suspended() && handle.user().has_changed) {
+    image->refuse_targets_of(token.process);
     co_return co_await image->lease_holder().note_running_on();
+  }
   auto tell = [&](uint32_t cancellation) {
     handle.user().amend([=](Token& next) { next.own_cancellation = cancellation; });
+    image->refuse_targets_of(token.process);
   };
   co_return co_await image->lease_holder().note_running_on(token, tell);
 }

@@ -186,8 +186,9 @@ class Volume {
   // The name of a host on which a guest that has lost the file may live, or nothing.
   Task<Result<std::string>> host_of_lost_guest(FileId file);
   Task<Status> forget_stranded_guests(FileId file);
-  // Its guest has no lock, and goes on after a switchover. This tells its targets. The handle may
-  // be suspended, for to wait for its resume would also refuse a target that is started meanwhile.
+  // Its guest has no lock, and goes on after a switchover. That refuses its targets, or else itself
+  // if one on this host has written. The handle may be suspended, for to wait for its resume would
+  // also refuse a target that is started meanwhile.
   Task<Status> note_running_on(Handle& handle);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);

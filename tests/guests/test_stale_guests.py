@@ -640,6 +640,52 @@ def test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_
     assert guest.writes("B", MiB)
 
 
+@pytest.mark.parametrize("way", [blockdev, drive])
+@pytest.mark.parametrize("source_has_written", [False, True])
+@pytest.mark.parametrize("first", ["target", "target that ends", "source"])
+def test_after_a_migration_without_locks_on_one_host_only_one_side_goes_on(cast, way, source_has_written, first):
+    lab = cast.lab(hosts=1)
+    here, = images(lab)
+    source = cast.qemu(way(here, locking="off"))
+    if source_has_written:
+        writing(source)
+    target = cast.target(way(here, locking="off"), "-S")
+    assert source.migrates_to(target)
+    winner, loser = (source, target) if first == "source" else (target, source)
+    winner.qmp("cont")
+    writing(winner, "B")
+    if first == "target that ends":
+        winner.quit()
+        lab.hosts[0].kill_daemon(RESTART).start()
+    loser.qmp("cont")
+    assert not loser.writes("C", MiB) and not loser.reads("B", MiB) and peek(here, MiB) == b"B"
+    assert first == "target that ends" or winner.writes("D", MiB)
+
+
+def test_but_a_first_write_of_its_source_does_not_count_against_a_waiting_target(cast):
+    lab = cast.lab(hosts=1)
+    here, = images(lab)
+    disk = blockdev(here, locking="off")
+    source = arrived(cast, lab, cast.qemu(disk), disk, here)
+    guest = cast.target(disk)
+    assert writing(source).migrates_to(guest)
+    wait_until(lambda: guest.status() == "running", "the target to run", 120)
+    assert guest.migrates_to(cast.target(disk, "-S"))
+    guest.qmp("cont")
+    assert guest.writes("B", MiB)
+
+
+def test_but_the_other_user_of_a_shared_disk_keeps_it(cast):
+    lab = cast.lab(hosts=1)
+    disk = blockdev(images(lab)[0], locking="off")
+    other, source = writing(cast.qemu(disk)), writing(cast.qemu(disk), "B")
+    target = cast.target(disk)
+    assert source.migrates_to(target)
+    wait_until(lambda: target.status() == "running", "the target to run", 120)
+    writing(target, "C")
+    assert other.reads("C", MiB) and other.writes("D", MiB) and target.reads("D", MiB)
+
+
 def test_a_source_that_began_under_a_writer_does_not_overwrite_its_target_on_one_host(cast):
     lab = cast.lab(hosts=1)
     here, = images(lab)

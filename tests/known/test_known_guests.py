@@ -225,21 +225,6 @@ def test_a_host_that_has_lost_its_witness_too_does_not_vouch_for_its_guests(cast
     expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
 
 
-@known_issue("on one host, a source looks like the other user of a shared disk")
-def test_a_source_without_locks_does_not_overwrite_its_target_on_one_host(cast):
-    lab = cast.lab(hosts=1)
-    here, = images(lab)
-    disk = blockdev(here, locking="off")
-    source = writing(cast.qemu(disk))
-    target = cast.target(disk)
-    assert source.migrates_to(target)
-    wait_until(lambda: target.status() == "running", "the target to run", 60)
-    writing(target, "B")
-    source.qmp("cont")
-    source.writes("C", MiB)
-    expect(peek(here, MiB) == b"B", "the source has overwritten what its target flushed")
-
-
 @known_issue("it looks like a source that has only read, or like a left-over target")
 def test_a_standby_keeps_a_shared_disk_when_the_other_guest_is_started_again(cast):
     lab = cast.lab(hosts=1)
