@@ -467,7 +467,8 @@ bool is_an_unlocked_backing_file(const OpenFiles& files, const Opening& opening)
   const LocalWriters writers = files.writers_of(handle.id());
   return !token.is_open_for_writing && !token.has_run && opening.access() == Access::none &&
          runs_a_guest(opening.program()) && is_the_only_one_of_its_process(opening) &&
-         !handle.is_suspended() && !handle.is_being_handed_here() &&
+         !opening.file.locks->holds_exactly(opening.id(), qemu_reads) && !handle.is_suspended() &&
+         !handle.is_being_handed_here() &&
          (writers == LocalWriters::nobody || writers == LocalWriters::newcomers) &&
          (token.has_written || !handle.is_held_for(Access::exclusive));
 }
@@ -483,13 +484,17 @@ Task<Status> lock_for_guest(Opening& opening, bool is_for_writing) {
 }
 
 Task<> lock_backing_files(OpenFiles& files, Opening& changing) {
-  changing.has_looked_beneath = true;
+  const bool has_a_lease = changing.handle->token().needs_lease();
+  changing.was_empty |= changing.handle->size() == 0;
+  changing.has_looked_beneath = !changing.was_empty;
   if (!guard("first_change_locks_backing_files")) co_return;
   const Process guest = changing.handle->token().process;
   for (FileId file : files.files_of(guest)) {
     Opening* const opening = files.find_latest(guest, file);
-    if (opening && is_an_unlocked_backing_file(files, *opening))
-      (void)co_await forbid_writers(*opening, is_the_only_one_of_its_process);
+    if (!opening || !is_an_unlocked_backing_file(files, *opening)) continue;
+    if (has_a_lease && opening->handle->is_being_handed_over()) continue;
+    changing.has_looked_beneath = true;
+    (void)co_await forbid_writers(*opening, is_the_only_one_of_its_process);
   }
 }
 

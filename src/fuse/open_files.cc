@@ -71,7 +71,7 @@ Task<> OpenFiles::carry_on() {
   for (const auto& [id, file] : std::exchange(inherited_, {})) {
     for (const auto& [number, saved] : file.openings) {
       Opening& opening = add(number, volume, volume->restore(saved.first), saved.second);
-      opening.changes = saved.first.has_changed;
+      opening.changes = opening.has_looked_beneath = saved.first.has_changed;
       const bool has_lost_locks = file.lock_holders.contains(number) && !volume->adopted(id).locks;
       if (has_lost_locks) opening.handle->note_fence();
       openings.push_back(&opening);

@@ -56,6 +56,7 @@ struct Opening {
   bool closes_a_lease = false;
   bool has_truncated = false;       // since its last seek to the end
   bool has_looked_beneath = false;  // see lock_backing_files()
+  bool was_empty = false;  // at its first change, so its guest may be formatting an overlay
   struct {
     uint64_t sure = 0, lags_begun = 0;
   } at_open{};             // its node's, if this daemon has seen that
@@ -71,9 +72,7 @@ struct Opening {
   OpeningId id() const { return number; }
   LockOwner stand_in() const { return {number.value}; }  // see lock_for_guest()
   bool is_locked_for_its_guest() const;
-  bool is_to_look_beneath() const {
-    return !has_looked_beneath && runs_a_guest(program()) && !handle->token().needs_lease();
-  }
+  bool is_to_look_beneath() const { return !has_looked_beneath && runs_a_guest(program()); }
   uint64_t node() const { return marks.node; }
 };
 

@@ -292,9 +292,12 @@ bool Handle::is_held_for(Access access) const {
 }
 
 bool Handle::is_being_handed_here() const {
-  const LeaseRecord& lease = image_->lease_holder().basis();
-  const ImageContext& context = image_->context();
-  return lease.successor == context.session.self() && has_successor(lease, context.registry);
+  return image_->lease_holder().basis().successor == image_->context().session.self() &&
+         is_being_handed_over();
+}
+
+bool Handle::is_being_handed_over() const {
+  return has_successor(image_->lease_holder().basis(), image_->context().registry);
 }
 
 void Handle::strand() {

@@ -107,6 +107,7 @@ class Handle {
   // Just after an open: some host has a lease of that kind, and has not ended.
   bool is_held_for(Access access) const;
   bool is_being_handed_here() const;  // likewise: a handoff names this host
+  bool is_being_handed_over() const;  // or any
   // Its guest loses it, and lives on.
   void strand();
   // The guest has opened its disk again, and is no wiser than it was through `earlier`.

@@ -804,6 +804,28 @@ def test_so_does_one_that_a_snapshot_has_made_until_it_is_committed(cast, way):
     assert peek(here, MiB) == b"C"
 
 
+@pytest.mark.parametrize("way", ["blockdev-snapshot-sync", "blockdev-create"])
+def test_a_snapshot_that_qemu_formats_keeps_writers_off_its_base(cast, way):
+    lab = cast.lab()
+    here, there = images(lab)
+    top = here.with_name("top")
+    guest = writing(cast.qemu(blockdev(here, locking="off")))
+    if way == "blockdev-snapshot-sync":
+        names = {"node-name": "top", "snapshot-file": str(top), "snapshot-node-name": "overlay"}
+        assert not guest.qmp(way, format="qcow2", **names)
+    else:
+        top.touch()
+        assert not guest.qmp("blockdev-add", driver="file", filename=str(top), locking="off", **{"node-name": "new"})
+        assert not guest.qmp(way, options={"driver": "qcow2", "file": "new", "size": 1024 * MiB}, **{"job-id": "job"})
+        wait_until(lambda: guest.qmp("query-jobs")[0]["status"] == "concluded", "the overlay", 120)
+        guest.qmp("job-dismiss", id="job")
+        assert not guest.qmp("blockdev-add", driver="qcow2", file="new", backing=None, **{"node-name": "overlay"})
+        assert not guest.qmp("blockdev-snapshot", node="top", overlay="overlay")
+    wait_until_free(lab, there)
+    writing(guest, "C")
+    assert is_kept_from_writers(cast, lab, there)
+
+
 @pytest.mark.parametrize("is_named", [False, True])
 def test_a_second_disk_that_is_yet_to_be_written_is_not_taken_for_one(cast, is_named):
     def disks(first):

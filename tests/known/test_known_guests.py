@@ -88,29 +88,6 @@ def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
     expect(not overlay.reads("B", MiB), "its backing image has changed beneath it")
 
 
-@known_issue("only a first change that has no lease yet shows that the guest runs")
-@pytest.mark.parametrize("way", ["blockdev-snapshot-sync", "blockdev-create"])
-def test_a_snapshot_that_qemu_formats_keeps_writers_off_its_base(cast, way):
-    lab = cast.lab()
-    here, there = images(lab)
-    top = here.with_name("top")
-    guest = writing(cast.qemu(blockdev(here, locking="off")))
-    if way == "blockdev-snapshot-sync":
-        names = {"node-name": "top", "snapshot-file": str(top), "snapshot-node-name": "overlay"}
-        assert not guest.qmp(way, format="qcow2", **names)
-    else:
-        top.touch()
-        assert not guest.qmp("blockdev-add", driver="file", filename=str(top), locking="off", **{"node-name": "new"})
-        assert not guest.qmp(way, options={"driver": "qcow2", "file": "new", "size": 1024 * MiB}, **{"job-id": "job"})
-        wait_until(lambda: guest.qmp("query-jobs")[0]["status"] == "concluded", "the overlay", 120)
-        guest.qmp("job-dismiss", id="job")
-        assert not guest.qmp("blockdev-add", driver="qcow2", file="new", backing=None, **{"node-name": "overlay"})
-        assert not guest.qmp("blockdev-snapshot", node="top", overlay="overlay")
-    wait_until_free(lab, there)
-    writing(guest, "C")
-    expect(not cast.qemu(blockdev(there, locking="off")).writes("B", 2 * MiB), "a peer wrote beneath the overlay")
-
-
 @known_issue("any change counts as a use, though it alters no byte")
 def test_a_qemu_that_has_yet_to_run_outlasts_a_reservation_of_space(cast):
     def state():
