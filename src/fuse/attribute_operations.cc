@@ -57,8 +57,9 @@ Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info in
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
   if (runs_on) {
-    // An error in noting that would keep the guest from running.
-    (void)co_await volume->note_running_on(*request.opening(info.fh).handle);
+    Handle& handle = *request.opening(info.fh).handle;
+    const Status noted = co_await volume->note_running_on(handle);
+    handle.note_cancellation(!noted);
     co_await request.filesystem.size_refresher.wait_for_notice(inode);
   }
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));

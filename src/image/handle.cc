@@ -324,6 +324,12 @@ void Handle::hand_over() {
   });
 }
 
+void Handle::note_cancellation(bool has_failed) {
+  const bool is_owed = has_failed && guard("failed_cancellation_is_owed");
+  user_->amend([=](Token& next) { next.owes_a_cancellation = is_owed; });
+  if (is_owed) recall_shortcut();
+}
+
 Task<Status> Handle::let_go() {
   user_->amend([](Token& next) { next.has_let_go = true; });
   if (is_suspended()) co_return ok();

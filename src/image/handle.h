@@ -118,6 +118,8 @@ class Handle {
   // For each seek to the end but a resize's. True if QEMU has made it before at its open, and at
   // its arrival if it had one.
   bool count_seek();
+  // The outcome of Volume::note_running_on(). To fail the seek would keep the guest from running.
+  void note_cancellation(bool has_failed);
   Task<Status> let_go();  // it never writes again, nor does its guest read
 
   const Token& token() const;

@@ -70,7 +70,8 @@ std::optional<Pass> Image::try_read() {
 }
 
 std::optional<Pass> Image::try_change(const User& user) {
-  if (!user.has_changed || !content()->is_touched() || !session_.is_confirmed()) {
+  if (!user.has_changed || user.token.owes_a_cancellation || !content()->is_touched() ||
+      !session_.is_confirmed()) {
     return std::nullopt;
   }
   return lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
@@ -159,6 +160,13 @@ Task<Status> Image::hold(User& user, Purpose purpose, Duration wait) {
 Task<Result<Pass>> Image::begin_change(User& user) {
   CO_TRY(co_await session_.confirmed());
   CO_TRY(co_await hold(user, Purpose::write, lease_wait));
+  while (user.token.owes_a_cancellation) {
+    user.has_changed = true;
+    refuse_targets_of(user.token.process);
+    CO_TRY(co_await lease_holder_.note_running_on());
+    user.amend([](Token& next) { next.owes_a_cancellation = false; });
+    CO_TRY(co_await hold(user, Purpose::write, lease_wait));
+  }
   user.has_changed = true;
   if (user.token.is_guests) users_.note_guests_change(user, finding(), writers_tenure());
   std::optional<Pass> pass = lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);

@@ -221,6 +221,7 @@ Token having_reopened(Token token, const Token& earlier) {
   token.may_only_read = earlier.may_only_read;
   token.seeks = earlier.seeks;
   token.own_cancellation = earlier.own_cancellation;
+  token.owes_a_cancellation = earlier.owes_a_cancellation;
   token.is_overtaken = earlier.is_overtaken;
   token.has_handed_over = earlier.has_handed_over;
   token.seen_at_hand_over = earlier.seen_at_hand_over;

@@ -79,8 +79,9 @@ struct Token {
   bool is_too_late = false;    // it was opened too long after the last of those to be its target
   bool may_only_read = false;  // it may be the target of a stale guest: see Handle::check_source()
   uint8_t seeks = 0;           // to the end, as far as they matter: see Handle::count_seek()
-  uint32_t own_cancellation = 0;  // the last that its guest has made, by going on
-  bool is_overtaken = false;      // another QEMU of this host, which may be its target, has written
+  uint32_t own_cancellation = 0;     // the last that its guest has made, by going on
+  bool owes_a_cancellation = false;  // the array failed that, so its next change makes it
+  bool is_overtaken = false;  // another QEMU of this host, which may be its target, has written
 
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
@@ -112,7 +113,7 @@ struct Token {
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
     codec(self.is_guests);
     codec(self.program, self.has_written, self.may_only_read);
-    codec(self.seeks, self.own_cancellation, self.is_overtaken);
+    codec(self.seeks, self.own_cancellation, self.owes_a_cancellation, self.is_overtaken);
   }
 };
 

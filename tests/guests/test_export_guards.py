@@ -45,6 +45,7 @@ GUEST_TESTS = {
     "seeks_are_counted": "although_its_source_had_not_written and booted and blockdev",
     "overtaken_source_lets_go": "only_one_side_goes_on and ends and True and blockdev",
     "local_target_is_left_over": "only_one_side_goes_on and source-True-blockdev",
+    "failed_cancellation_is_owed": "fails_the_note_that_its_source_goes_on and True",
     "export_checks_history": "test_an_idle_export_does_not_attach",
     "exports_are_adopted": "test_a_peer_that_keeps_asking",
     "hand_over_excuses_only_its_own_target": "has_handed_over_to_a_second and vhost",

@@ -505,6 +505,25 @@ def test_nor_can_it_after_a_mishap_of_its_source(cast, mishap):
     assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
 
 
+@pytest.mark.parametrize("source_has_written", [False, True])
+def test_nor_can_it_if_the_array_fails_the_note_that_its_source_goes_on(cast, source_has_written):
+    lab = cast.lab()
+    here, there = images(lab)
+    source = cast.qemu(blockdev(here, locking="off"))
+    if source_has_written:
+        writing(source)
+    name_successor(lab, there)
+    target = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(target)
+    lease = lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["sector"]
+    refusal = lab.san.fault("no-space", op="compare_and_write", sectors=f"{lease}+1")
+    assert not source.qmp("cont") and not source.writes("B", MiB)
+    lab.san.clear(refusal)
+    writing(source, "B").quit()
+    target.qmp("cont")
+    assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
+
+
 def arrived(cast, lab, source, disk, path):
     """A guest that has migrated with no locks, and written nothing since. Its source lives on."""
     name_successor(lab, path)
