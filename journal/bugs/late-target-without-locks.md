@@ -19,16 +19,12 @@ We took a source that keeps its descriptor to make no call as it goes on. A trac
 takes it up again. It does so otherwise only at an open, when it has no lease, and after its own truncate. So any other such seek,
 by a guest that holds the lease with no lock, counts as a cancellation that no new name undoes. The name itself stays.
 
-What remains: the source had not written, and so held no lease, as the target started. If it has none at its seek either, that seek is
-also that of a guest which has just arrived, and whose next target is waiting: each then writes in a new tenure, and the target
-that follows must be refused in one case and served in the other. Their earlier calls do differ, so this is no proof. Counting an
-opening's seeks, and judging targets that found no holder, has not been tried.
+A source that had not written was [mended later](source-that-had-not-written.md).
 
 **Test.** `test_the_target_of_a_failed_migration_without_locks_cannot_write_later` and
 `test_nor_can_it_if_its_source_kept_its_descriptor` fail on the programs of 798fa8f, and
 `test_the_target_of_a_failed_migration_cannot_write_although_nobody_cancels_its_name` on those of 6366beb. The test after that
 shows that a resize, a pause and a reset are not taken for going on.
-`test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_not_written` is expected to fail.
 
 **Cost.** 16 bytes in a lease, with the feature `stale_guests`. A saved token has one more field. A compare-and-write at such a seek.
 A second target that was already waiting is then refused too, as with locks.

@@ -1,16 +1,21 @@
-# With no locks, a source on its target's host can write again
+# With no locks, a source on its target's host could write again
 
-Broken: that `cont` on a source works only if its target has not written. It loses data. Open. Found by a tester.
+Broken: that `cont` on a source works only if its target has not written. It lost data. Fixed. Found by a tester.
 
 **How it showed.** A guest with `locking=off` was migrated to a new QEMU on the same host, which wrote and flushed. The source was continued, and wrote over that.
+The other way round, a left-over target wrote over a source that had gone on.
 
 **Cause.** No lease changes hands, and two QEMUs of one host may share a disk.
 
-**Fix.** None yet, and none has been tried. The first write of a QEMU with `-incoming` could supersede the older openings of other guests on its host that take no
-locks. That would cost a shared disk whose other user migrates in.
+**Fix.** The other user of a shared disk makes no [seek that shows it going on](source-that-had-not-written.md). So the first write of a QEMU with `-incoming` only
+marks the other processes' openings on its host, but for those that still wait for a switchover. One that is marked and then goes on lets go for good. One
+that goes on unmarked refuses this host's targets.
 
-**Test.** `test_a_source_without_locks_does_not_overwrite_its_target_on_one_host`, expected to fail.
+To mark only older processes was tried first, and failed at random: the numbers by which we know them do not rise with time.
 
-**Cost.** None.
+**Test.** `test_after_a_migration_without_locks_on_one_host_only_one_side_goes_on`, and the two after it for the rightful guests.
 
-**Attacks.** There is no fix to attack.
+**Cost.** One more field in a saved token. Where two guests with no locks share a disk, and one was started with `-incoming`: if it has written, the other loses the
+disk when it goes on after a save or a failed migration; if it has not, it loses the disk itself then.
+
+**Attacks.** None yet.

@@ -37,4 +37,4 @@ cannot tell an ISO from a backing image. A first write waits for those locks, an
 and a restore. But a target with `-drive` locked its own disk if a backup was reading it as it started, and its source's
 first write then failed ([fixed](target-locks-its-source-out.md)). And another host can no longer delete or replace an ISO that such a guest has open.
 The lock at a first write held when the write came at once, and for an overlay that QEMU had formatted with `auto-read-only`. But a peer could
-write the base after `blockdev-snapshot-sync`, whose overlay takes locks, and after `blockdev-create` without that option, which is the first change ([open](snapshot-leaves-the-base-unlocked.md)).
+write the base after `blockdev-snapshot-sync`, whose overlay takes locks, and after `blockdev-create` without that option, which is the first change ([fixed](snapshot-leaves-the-base-unlocked.md)).

@@ -17,4 +17,4 @@ under a writer, and not written yet.
 
 **Attacks.** The rule had also stopped one source of a migration within a host, with no locks: one that had started under a writer and
 only read. After that fix its `cont` overwrote what its target had fsynced. So did a source that had written, or had started on a free
-image, which that rule never covered. That is [open](local-source-without-locks.md).
+image, which that rule never covered. That is [now fixed](local-source-without-locks.md).

@@ -538,6 +538,7 @@ def arrived(cast, lab, source, disk, path):
 def test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_not_written(cast, way, its_source):
     lab = cast.lab()
     host, (here, there) = lab.hosts[0], images(lab)
+    lab.wait_for_release("disk")
     if its_source == "had arrived":
         first = cast.qemu(way(there, locking="off"))
         source = arrived(cast, lab, first, way(here, locking="off"), here)

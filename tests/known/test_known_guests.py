@@ -74,6 +74,21 @@ def test_nor_can_one_that_had_only_read_its_disk(cast):
     expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
 
 
+@known_issue("a later guest's first write looks like that of a source which is still being copied")
+def test_a_target_whose_source_had_not_written_does_not_overwrite_a_later_guest(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    lab.wait_for_release("disk")
+    source = cast.qemu(blockdev(here, locking="off"))
+    target = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(target)
+    source.quit()
+    writing(cast.qemu(blockdev(here, locking="off")), "B").quit()
+    target.qmp("cont")
+    target.writes("C", MiB)
+    expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
+
+
 @known_issue("a QEMU that takes no locks gets no lease on a backing image that is being written")
 def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
     lab = cast.lab()
