@@ -20,6 +20,10 @@ the switchover, and an ending QEMU unlocks as a migrating one does: traced with 
 and close, and do nothing else. The time until the close shows nothing, since a source may be ended at once. Only the stream between the two QEMUs differs, and we do
 not see it. The libvirt hook is told the source, and refuses. A lease has room for four hosts, and then forgets the oldest.
 
+Both histories were then traced whole, with locks and without: the holder ends and the stale guest migrates, or the holder migrates and ends. The holder's calls on the
+image are the same in both, and so are the target's. To refuse both was built. It closed the case, and no rightful holder could then migrate while its old host was
+away (`test_while_a_guests_host_is_away_only_a_holder_can_migrate`), so it was undone.
+
 **Test.** `test_a_guest_that_cannot_be_resumed_cannot_be_migrated` and the two after it, in
 tests/guests/test_stale_guests.py. They fail on the programs of 798fa8f.
 `test_a_lost_guest_cannot_be_migrated_over_one_that_runs` is expected to fail.

@@ -24,6 +24,9 @@ reads, and may write another file of the volume. The link between the two files 
 not name it, and libvirt passes it over the monitor. So whatever refuses the first refuses the others. To stop the writer
 instead would let any reader take the disk from a running guest.
 
+The narrowest such refusal was built: of a booted guest that opens one file of the volume to write while another, which it only reads, has a writer. The
+overlay then did not start. Nor did an appliance with its own disk on the volume and a running guest's attached. It was undone.
+
 **Test.** `test_an_overlay_without_locks_keeps_writers_off_its_backing_image` and the one after it fail on the programs of
 798fa8f, and the two `test_so_does_one` tests on those of 6366beb.
 `test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk` is expected to fail.

@@ -9,6 +9,7 @@ Broken: P1, for whoever wrote the disk meanwhile. Open: no fix is possible in th
 **Fix.** None. Take two histories of one image. In both, guest A runs and is saved, and then guest B runs and is saved. In the
 first B is restored, which must work, and in the second A. The LUN is the same, and so is each call of the new QEMU, up to its
 first write. Its command line need not name the file: libvirt passes a descriptor. So whatever refuses the second refuses the first.
+Traces of both restores bear that out, with locks and without: the calls on the image are the same, to their offsets and lengths.
 
 Two ways round that were weighed.
 

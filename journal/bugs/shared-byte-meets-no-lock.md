@@ -15,6 +15,12 @@ volume's 256 hosts: on the next, the guest or libvirt's own lock would fail. Lea
 can fail, into a migration's downtime, where QEMU aborts at a failed lock. What is left does no harm to data: such a guest must take a lease before it runs, and
 the exclusive lock refuses that.
 
+That condition was then built. It closed the case. But when the array refused a write of the lock record, as a full thin one may, an ordinary migration completed
+and its target could not use its disk. It was undone. Byte 100 is locked first, so nothing shows then whether a lease will follow.
+
+The case is narrower than we had said. QEMU 7.2 and 10.0 hold no lock at all while they wait for a migration, or after one. So the known issue's test, which used
+a waiting target, showed nothing, and failed even with that condition. It now uses `force-share=on`, and first checks that the same lock is refused on the guest's own host.
+
 **Test.** In `tests/filesystem/test_locks.py`, `test_a_shared_lock_of_a_byte_with_no_lease_meets_a_peers_exclusive_lock` and
 `test_a_lock_of_byte_100_outlasts_a_restart_and_a_resume` are granted both locks without the fix.
 `test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock` is expected to fail.

@@ -5,7 +5,7 @@ import os
 import signal
 import time
 
-from bare_qemu import drive
+from bare_qemu import blockdev
 from cast import outcome
 
 from known_issues import expect, known_issue
@@ -47,9 +47,11 @@ def test_a_reservation_outlives_a_crash(cast):
 def test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock(cast):
     host, peer = cast.lab().hosts
     (host.mount / "image").write_bytes(bytes(MiB))
-    cast.qemu(drive(host.mount / "image"), "-incoming", "defer")
-    tool = cast.holder(peer.mount / "image")
-    expect(tool.ask("set_lock(f, fcntl.F_WRLCK, 0, length=0)") is not None, "both hold their locks")
+    cast.qemu(blockdev(host.mount / "image", more=",read-only=on,force-share=on"))
+    local, remote = (cast.holder(each.mount / "image") for each in (host, peer))
+    lock = "set_lock(f, fcntl.F_WRLCK, 0, length=0)"
+    assert local.ask(lock) is not None
+    expect(remote.ask(lock) is not None, "both hold their locks")
 
 
 @known_issue("the kernel grants a directory's lock by itself")
