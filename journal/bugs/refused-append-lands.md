@@ -1,20 +1,27 @@
 # An append that a thin array refused landed all the same
 
-Broken: that an append lands or fails. Open: a fix was tried, and undone. Found by a tester.
+Broken: that an append lands or fails. Fixed, unless its host dies in between. Found by a tester.
 
 **How it showed.** The array had no space for the journal's next page, but took the data. The append got ENOSPC, its program repeated it, and once there was room the
 file had it twice.
 
 **Cause.** The new size is committed when the data is back. A record that the array refuses stays queued, and lands later.
 
-**Fix.** We had such a write made again in its place until it and the size were durable. That lost fsynced data and could hang a directory (below), which is worse, so it
+**Fix.** A second record takes the size back. The refused write first locks the whole file, so every other write there has ended, and has been refused for the same record.
+If the record has landed by then, the write succeeds. The kernel must never hear of a size that falls again, or it would place the next append behind a gap, so `Content::size` shows a write's size only once
+its record is written. Before the bytes beyond the end are zeroed, the second record is durable and peers' views are outdated, as after a truncate.
+
+Still open: the two records are in two pages, and the array can take the first alone. A peer then sees the append until the second lands, and a crash keeps it. That first page cannot be
+changed, since one of its copies may have landed, and the second cannot be awaited (below). Nor is anything taken back if the journal has no room, or once a truncate or an fallocate has set a size.
+
+An earlier fix had such a write made again in its place until it and the size were durable. That lost fsynced data and could hang a directory (below), which is worse, so it
 was undone. To wait for the record alone would lose nothing, but hang in the same way. To answer with success would break the rule that an answered change is durable, on which
-resumes rest. Not yet tried: a second record that takes the size back, if nothing else has written there. A crash between the two would still leave the append.
+resumes rest.
 
-**Test.** `test_an_append_that_gets_enospc_does_not_land`, expected to fail.
+**Test.** `test_an_append_that_gets_enospc_does_not_land` finds the append without the fix. `test_an_append_that_gets_enospc_does_not_land_after_a_crash` is expected to fail.
 
-**Cost.** None.
+**Cost.** A refused write waits for the file's other requests. The next growth costs a flush and a write of the lease.
 
-**Attacks.** The append landed once after a kill, a restart and a hold, and not at all after an eviction or a stop. But a tester broke that fix.
+**Attacks.** None yet on this fix. Under the earlier one, the append landed once after a kill, a restart and a hold, and not at all after an eviction or a stop. But a tester broke that fix.
 Made again, the append undid a later fsynced write through a file export, in 18 tries of 34. It could not be killed; an `rm` of its file then held up the whole directory on
 that host; and a QEMU whose serial log it was stopped answering. After `unexport --force` it got ENOSPC and landed.

@@ -42,6 +42,11 @@ Content::Content(ImageContext& context, const ChosenPage<RootPage>& root, Tenure
       scrub_due_(may_have_data_beyond_its_end(root.page)),
       keeps_reservation_(is_marked_as_changed_) {}
 
+uint64_t Content::size() const {
+  if (const Growth* growth = first_unwritten_growth()) return growth->size_without;
+  return map_->unpublished().size().value_or(root().size);
+}
+
 Task<Status> Content::touch() {
   auto permit = co_await touching_.acquire();
   if (has_a_set_time()) CO_TRY(co_await undo_set_time());
@@ -177,7 +182,8 @@ Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& s
   const bool shares = is_whole_pages(offset, length) || !guard("partial_page_is_exclusive");
   auto locking =
       shares ? ranges_.shared(first_page, pages_end) : ranges_.exclusive(first_page, pages_end);
-  auto ticket = co_await locking;
+  std::optional<RangeLock::Ticket> ticket;
+  ticket.emplace(co_await locking);
   CO_TRY(check_extension(end));
   // Else a write that is refused for space would have made its first part.
   const bool needs_all_blocks = !is_within_block(offset, length) && guard("write_is_placed_first");
@@ -198,13 +204,52 @@ Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& s
   // An earlier one that has not landed would show as zeros.
   while (!starved && *growing_.begin() != turn) co_await grown_.wait();
   Status grown;
-  if (written && !starved) grown = co_await grow_to(end);
+  if (written && !starved) grown = co_await map_->prepare_step();
+  const uint64_t size_without = root().size;
+  if (written && !starved && grown) grown = co_await grow_to(end);  // which need not wait now
   if (!written || !grown) failed_end_ = std::max(failed_end_, end);
   growing_.erase(turn);
   grown_.notify_all();
   CO_TRY(written);
   CO_TRY(grown);
-  co_return starved ? ok() : co_await map_->written();
+  if (starved) co_return ok();
+  if (end <= size_without) co_return co_await map_->written();
+
+  const auto growth = growths_.insert(growths_.end(), {map_->last_record(), size_without});
+  Status recorded = co_await map_->written();
+  ticket.reset();
+  if (failed_with(recorded, Code::no_space))
+    recorded = co_await settle_refused(*growth, recorded.error());
+  growths_.erase(growth);
+  co_return recorded;
+}
+
+Task<Status> Content::settle_refused(const Growth& growth, Error refusal) {
+  auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
+  if (!growth.is_taken_back) {
+    const Status prepared = co_await map_->prepare_step();
+    if (context_.journal.is_written(growth.record)) co_return session_.alive();
+    if (prepared) take_back_unwritten_growth();
+  }
+  co_return fail(refusal);
+}
+
+const Content::Growth* Content::first_unwritten_growth() const {
+  const auto found = std::ranges::find_if(growths_, [&](const Growth& growth) {
+    return !growth.is_taken_back && !context_.journal.is_written(growth.record);
+  });
+  return found == growths_.end() ? nullptr : &*found;
+}
+
+// Whatever else has written there has waited for the same record, and been refused too.
+void Content::take_back_unwritten_growth() {
+  const uint64_t end = size();
+  for (Growth& growth : growths_)
+    growth.is_taken_back |= !context_.journal.is_written(growth.record);
+  if (end == root().size) return;
+  failed_end_ = std::max(failed_end_, root().size);
+  may_be_viewed_longer_ = true;
+  map_->commit({.change = Change::resize, .value = end});
 }
 
 Task<Status> Content::write_pieces(uint64_t offset, Buffers from, Starved& starved) {

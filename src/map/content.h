@@ -11,10 +11,13 @@
 //   a write that has them locked is landing there. The size follows its data, and the data of every
 //   such write before it, so no reader on any host takes those zeros for the file's.
 // - A write that fails moves no size. What it may have left beyond the end is zeroed before any
-//   later request grows the file.
+//   later request grows the file. If only the record of its size is refused, a second one takes
+//   that back, and size() has never shown it.
 // - A write of up to a MiB sends nothing until it has all its blocks.
 // - After finish(), nothing that was sent for this file is unflushed, on any path through here.
 #pragma once
+
+#include <list>
 
 #include "map/discards.h"
 #include "map/range_lock.h"
@@ -29,7 +32,7 @@ class Content {
   const std::shared_ptr<JournalledMap>& map() const { return map_; }
   Discards& discards() { return discards_; }
   const RootPage& root() const { return map_->root(); }
-  uint64_t size() const { return map_->unpublished().size().value_or(root().size); }
+  uint64_t size() const;
   Tenure tenure() const { return map_->tenure(); }
   // The time of the latest write goes to the root or to the inode, but never to both: a new time in
   // the root undoes one that has been set in the inode. See names/attributes.h.
@@ -86,6 +89,12 @@ class Content {
   using Attempt = std::function<Task<Status>()>;
   enum class Need { write, reservation };
   enum class Locking { by_page, by_caller };
+  // A write's new size, from its record until its answer.
+  struct Growth {
+    Sequence record;
+    uint64_t size_without;
+    bool is_taken_back = false;
+  };
 
   Location locate(Intent intent, LogicalBlock logical, uint64_t end = 0) {
     return map_->locate(the_core, intent, logical, end);
@@ -101,6 +110,11 @@ class Content {
   Task<Result<bool>> fill_hole(uint64_t offset, Buffers from);
   // Makes the file at least so long. The caller has its last byte locked.
   Task<Status> grow_to(uint64_t end);
+  // After the write has let go of its range. It succeeds after all if the record has landed.
+  Task<Status> settle_refused(const Growth& growth, Error refusal);
+  const Growth* first_unwritten_growth() const;
+  // In a step, with the whole file locked. So each of those writes has been refused.
+  void take_back_unwritten_growth();
   Status check_extension(uint64_t end) const;
   Task<Status> scrub_before_growing(uint64_t end);
   // Gives `logical` a block. It stays a hole if the pool is dry.
@@ -116,6 +130,7 @@ class Content {
   Task<Status> zero_in_place(uint64_t begin, uint64_t end, Locking locking = Locking::by_page);
   Task<Status> zero_part_of_block(uint64_t begin, uint64_t end);
   Task<Status> discard(LogicalBlock first, LogicalBlock end, Locking locking);
+  Task<Status> make_end_known();
   Task<Status> clear_beyond_end();
 
   ImageContext& context_;
@@ -127,6 +142,7 @@ class Content {
   RangeLock ranges_;
   Semaphore touching_;
   std::set<uint64_t> growing_;  // the turns of the writes that are landing beyond the end
+  std::list<Growth> growths_;   // oldest first
   uint64_t growing_writes_ = 0;
   uint64_t failed_end_ = 0;  // the furthest of such a write that has failed since the last scrub
   Signal grown_;

@@ -43,7 +43,9 @@ Task<Status> Content::reserve_if_it_fits(LogicalBlock logical, Starved& starved)
 Task<Status> Content::extend(uint64_t end) {
   CO_TRY(co_await scrub_before_growing(end));
   auto ticket = co_await ranges_.shared(end - 1, end);
-  co_return co_await grow_to(end);
+  CO_TRY(co_await grow_to(end));
+  for (Growth& growth : growths_) growth.size_without = std::max(growth.size_without, end);
+  co_return ok();
 }
 
 Task<Status> Content::truncate(uint64_t size) {
@@ -53,6 +55,7 @@ Task<Status> Content::truncate(uint64_t size) {
   CO_TRY(check_extension(size));
   CO_TRY(co_await map_->prepare_step());
   note_write(session_.runtime().wall_time());
+  for (Growth& growth : growths_) growth.size_without = size;  // it is too late to take them back
   const bool grows = size > root().size;
   if (size != root().size) map_->commit({.change = Change::resize, .value = size});
   if (grows || root().mapped_end <= block_at(size)) co_return co_await map_->written();
@@ -77,18 +80,24 @@ Task<Status> Content::scrub() {
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
   if (scrub_due_ && root().mapped_end > block_at(root().size)) CO_TRY(co_await clear_beyond_end());
   scrub_due_ = false;
+  if (failed_end_ > 0 && may_be_viewed_longer_) CO_TRY(co_await make_end_known());
   CO_TRY(co_await zero_in_place(root().size, failed_end_, Locking::by_caller));
   failed_end_ = 0;
   co_return ok();
 }
 
-// The caller has the whole file locked.
-Task<Status> Content::clear_beyond_end() {
+Task<Status> Content::make_end_known() {
   // The size goes first, which makes a truncate atomic: after a crash the next writer scrubs.
   CO_TRY(co_await context_.journal.flush(Lane::metadata));
   // A peer's view with the old size would show the zeros as the file's.
   if (may_be_viewed_longer_) CO_TRY(co_await outdate_views(session_, root().file));
   may_be_viewed_longer_ = false;
+  co_return ok();
+}
+
+// The caller has the whole file locked.
+Task<Status> Content::clear_beyond_end() {
+  CO_TRY(co_await make_end_known());
   const LogicalBlock end = block_after(root().size);
   CO_TRY(co_await zero_part_of_block(root().size, offset_of(end)));
   if (keeps_reservation_) {

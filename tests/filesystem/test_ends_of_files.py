@@ -138,6 +138,34 @@ def test_an_append_that_a_thin_array_refuses_leaves_no_zeros(cast, length):
     assert log.read_bytes() == b"A" * PIECE + b"C" * 10
 
 
+@pytest.mark.parametrize("then", ["repeats it", "grows it", "a peer grows it", "a restart"])
+def test_an_append_that_gets_enospc_does_not_land(cast, then):
+    """The array takes the data, but not the journal's next page. Meanwhile the size is asked for."""
+    lab = cast.lab()
+    host, peer = lab.hosts
+    log = host.mount / "log"
+    writer = cast.holder(log, "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
+    table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
+    full = lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}")
+    try:
+        writer.begin("os.write(f, b'B')")
+        while not writer.has_answered(0.005):
+            assert log.stat().st_size == 1
+        assert writer.answer() == "ENOSPC"
+        assert log.stat().st_size == 1
+    finally:
+        lab.san.clear(full)
+    if then == "a peer grows it":
+        writer.do("os.close(f)")
+        log = peer.mount / "log"
+        writer = cast.holder(log)
+    if then == "a restart":
+        writer.do("os.pwrite(os.open('log', os.O_WRONLY), b'A', 0)")  # which follows every record
+        host.kill_daemon(RESTART).start()
+    writer.do("os.ftruncate(f, 2)" if "grows" in then else "os.write(f, b'C')")
+    assert log.read_bytes() == (b"A\0" if "grows" in then else b"AC")
+
+
 @pytest.mark.parametrize("grower", ["the writer", "a peer"])
 def test_growth_shows_no_part_of_a_refused_write_and_keeps_a_reservation(cast, grower):
     lab = cast.lab()

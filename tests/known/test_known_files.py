@@ -123,16 +123,25 @@ def test_a_slow_reader_is_not_starved_by_a_peer_that_keeps_trimming(cast):
     expect(outcome(reader, "answer = os.pread(f, 1, 0)") == b"x", "bytes that never change cannot be read")
 
 
-@known_issue("the size is committed when the data is back, and a record that is refused stays queued")
-def test_an_append_that_gets_enospc_does_not_land(cast):
-    """The array takes the data, but not the journal's next page."""
-    lab = cast.lab(hosts=1)
-    host = lab.hosts[0]
+@known_issue("the record that takes a size back is in a later page than the one that was refused")
+def test_an_append_that_gets_enospc_does_not_land_after_a_crash(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
     writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
     table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
-    full = lab.san.fault("no-space", op="write", sectors=f"0+{table}")
-    try:
-        assert outcome(writer, "os.write(f, b'B')", seconds=60) == "ENOSPC"
-    finally:
-        lab.san.clear(full)
-    expect((host.mount / "log").read_bytes() == b"A", "a program that repeats its append has it twice")
+    full = lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}")
+    assert outcome(writer, "os.write(f, b'B')", seconds=60) == "ENOSPC"
+
+    def writes(status):
+        return {event["ranges"][0][0] for event in lab.san.audit()
+                if event.get("op") == "write" and event["status"] == status}
+
+    refused = writes("no_space")
+    first_copies = {page for page in refused if page - 8 not in refused}
+    for page in first_copies:
+        lab.san.fault("no-space", host=host.name, op="write", sectors=f"{page + 8}+8")
+    lab.san.clear(full)
+    wait_until(lambda: first_copies <= writes("good"), "the first record to land", 60)
+    host.kill()
+    lab.atsfs("evict", peer.mount, host.name)
+    expect((peer.mount / "log").read_bytes() == b"A", "a program that repeats its append has it twice")
