@@ -53,6 +53,7 @@ bool shows_a_guest_running_on(Opening& seeking) {
 
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
   forget_opens(request);
+  if (info.fh) CO_TRY(co_await request.check_seeker(request.opening(info.fh)));
   const bool runs_on = info.fh && shows_a_guest_running_on(request.opening(info.fh));
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();

@@ -177,6 +177,19 @@ Task<Status> Request::assign_to_locker(Opening& opening, Process locker) const {
   co_return is_for_writing ? check_may_write(handle.token()) : ok();
 }
 
+// Its first write would be too late: a source has ended by then, and its host has been struck off.
+Task<Status> Request::check_seeker(Opening& opening) const {
+  Handle& handle = *opening.handle;
+  const bool may_be_a_target = handle.has_stranded_guests() &&
+                               handle.token().stage == Stage::fresh && !handle.is_suspended();
+  if (!may_be_a_target || filesystem.files.is_known_to(process_of(pid_t(header.pid)), handle.id()))
+    co_return ok();
+  const bool is_incoming = co_await is_a_target(*this, handle, Program::other);
+  if (!is_incoming) co_return ok();
+  co_return co_await handle.check_source(handle.token().is_open_for_writing,
+                                         handle.token().opened_during != Tenure{});
+}
+
 Task<Result<bool>> Request::is_done(Volume& volume) const {
   CO_ASSIGN(const bool was_committed, co_await volume.was_committed(note.commit));
   if (!was_committed) CO_TRY(require_same_lineage(volume));

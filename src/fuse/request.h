@@ -88,6 +88,8 @@ class Request {
   Task<Status> assign_to_caller(Opening& opening, Program program, int flags) const;
   // At a lock of QEMU's first byte, which may be the first sign of a guest.
   Task<Status> assign_to_locker(Opening& opening, Process locker) const;
+  // At a seek to the end, the only sign of a target that was given a descriptor and takes no locks.
+  Task<Status> check_seeker(Opening& opening) const;
   uint32_t user() const { return fuse_req_ctx(raw)->uid; }
   Caller caller() const;  // only until the answer
   // Whether an earlier daemon has made the change that this asks for. If not, it may be made now.

@@ -346,14 +346,14 @@ def test_an_image_is_not_replaced_while_a_guest_that_lost_it_may_live(cast, host
     assert peek(there, MiB) == b"\0"
 
 
-@pytest.fixture(params=["a passed descriptor", "another name", "another name, -drive"])
+@pytest.fixture(params=["a passed descriptor", "a passed descriptor, no locks", "another name", "another name, -drive"])
 def disguised_target(request, cast, tmp_path, monkeypatch):
     """Starts a target whose open of that image does not come from QEMU's executable."""
     qemu, wrapper = shutil.which("qemu-system-x86_64"), tmp_path / "qemu-system-x86_64"
 
     def start(path):
-        if request.param == "a passed descriptor":
-            disk, renamed = blockdev("/dev/fdset/1"), qemu
+        if "descriptor" in request.param:
+            disk, renamed = blockdev("/dev/fdset/1", locking="off" if "no locks" in request.param else "on"), qemu
             line = f'exec 30<>{path}; exec {qemu} -add-fd fd=30,set=1'
         else:
             disk, renamed = (drive if "drive" in request.param else blockdev)(path), tmp_path / "emulator"
