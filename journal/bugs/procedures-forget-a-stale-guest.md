@@ -8,7 +8,7 @@ Broken: that a guest whose memory is older than its disk never writes to it. Fix
 
 **Fix.** Each life of a host lists itself for every disk that a stopped guest may write, with the last hold that the guest knows of (`GuestsHold`). That is kept in the guest's record, for one that outlives its mount. A lease that is older than that hold makes the guest stale at once. `cp --force` refuses while the old lease lists, or would list, a host that may have such a guest; to pass the list on would not do, since a host's word is by the file's number.
 
-Not covered: the time until that host is back; a rollback to a lease whose last holder is that host, with nobody holding it since; and a replacement by `mv` or `rm`, which the README's known issues name.
+Not covered: the time until that host is back; a rollback to a lease whose last holder is that host, with nobody holding it since; and [some replacements by `mv` or `rm`](removal-forgets-a-stale-guest.md).
 
 **Test.** `test_a_repair_of_its_lease_does_not_forget_a_stale_guest` and `test_nor_does_a_rollback`, where the host never listed itself, and `test_an_image_is_not_replaced_while_a_guest_that_lost_it_may_live`, where the copy succeeded. The upgrade needs a volume of an older version, and was tried only by a script. Rightful cases: `test_a_host_lists_itself_for_no_disk_that_its_guest_gave_up_or_only_read`, `test_a_stopped_guest_can_be_migrated_if_nobody_has_held_its_image`.
 

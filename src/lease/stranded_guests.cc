@@ -72,6 +72,17 @@ void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& regist
   }
 }
 
+std::optional<HostTag> find_living_guest(const LeaseRecord& lease, FileId file,
+                                         const Registry& registry, const Geometry& geometry) {
+  if (!lease.has_stranded_guests()) return std::nullopt;
+  for (const Peer& peer : registry.peers()) {
+    if (!peer.is_live() || !(peer.record.bulletin.stopped_on & bit_of_file(file))) continue;
+    const HostTag host = tag_of_host(geometry, peer.record.name);
+    if (std::ranges::count(lease.stranded, host, &Hold::host) > 0) return host;
+  }
+  return std::nullopt;
+}
+
 std::optional<StrandedGuest> find_lost_guest(LeaseRecord lease, FileId file,
                                              const Registry& registry, const Geometry& geometry) {
   if (lease.writer && !lease.background && registry.has_ended(lease.writer)) strand_guest(lease);

@@ -45,6 +45,9 @@ void forget_ended_guests(LeaseRecord& lease, FileId file, const Registry& regist
 // Any that may live, whether it is listed yet or not.
 std::optional<StrandedGuest> find_lost_guest(LeaseRecord lease, FileId file,
                                              const Registry& registry, const Geometry& geometry);
+// One whose host has said that it lives, or that one on a file with the same bit does.
+std::optional<HostTag> find_living_guest(const LeaseRecord& lease, FileId file,
+                                         const Registry& registry, const Geometry& geometry);
 // One whose image another has held since. Of several, one whose host is mounted.
 std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file,
                                               const Registry& registry, const Geometry& geometry);

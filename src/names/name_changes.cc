@@ -1,6 +1,7 @@
 #include "names/name_changes.h"
 
 #include "claim/claim.h"
+#include "lease/stranded_guests.h"
 #include "names/attributes.h"
 
 namespace atsfs {
@@ -188,9 +189,28 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     if (!owner || owner->id != named.id) co_return false;
   }
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
+  if (status && kind == FileKind::regular) status = co_await outwait_lost_guests(*attempt.outgoing);
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
   co_return true;
+}
+
+// Only this file's lease keeps such a guest from being migrated to whatever gets its name.
+Task<Status> NameChanges::outwait_lost_guests(Handle& outgoing) {
+  const LeaseRecord lease = outgoing.image().lease_holder().basis();
+  Registry& registry = context_.registry;
+  const Duration deadline = context_.deadline(wait_for_a_guests_end);
+  while (const auto host = find_living_guest(lease, outgoing.id(), registry, context_.geometry())) {
+    if (context_.has_passed(deadline)) {
+      co_return fail(Code::busy,
+                     "a guest that lost this file may still live on {}. Run 'atsfs resume' there, "
+                     "and end the processes that 'atsfs status' still lists",
+                     name_of(registry, context_.geometry(), *host));
+    }
+    CO_TRY(co_await session_.sleep(look_for_a_guests_end));
+    CO_TRY(co_await registry.refresh());
+  }
+  co_return ok();
 }
 
 Task<Status> NameChanges::check_removal(const Caller& caller, const Named& named) {

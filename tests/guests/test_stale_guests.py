@@ -346,6 +346,26 @@ def test_an_image_is_not_replaced_while_a_guest_that_lost_it_may_live(cast, host
     assert peek(there, MiB) == b"\0"
 
 
+@pytest.mark.parametrize("command", ["rm", "mv"])
+def test_nor_is_it_removed_or_renamed_over_while_its_host_says_that_it_lives(cast, command):
+    def replace():
+        return run(command, *[backup] * (command == "mv"), there, check=False, timeout=120)
+
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    backup = create(there.with_name("backup"))
+    stale = writing(cast.qemu(blockdev(here)))
+    fence(lab, host)
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    slot = host.state()["slot"]
+    wait_until(lambda: lab.json("inspect", lab.url, "slot", slot)["records"][0]["fields"]["bulletin"]["stopped_on"],
+               "the host to say so", 60)
+    assert cast.target(blockdev(there)).status() == "ended"  # so the other has heard it
+    assert "busy" in replace().stderr and peek(there, MiB) == b"B"
+    stale.kill()
+    wait_until(lambda: replace().returncode == 0, "the removal", 60)
+
+
 @pytest.fixture(params=["a passed descriptor", "a passed descriptor, no locks", "another name", "another name, -drive"])
 def disguised_target(request, cast, tmp_path, monkeypatch):
     """Starts a target whose open of that image does not come from QEMU's executable."""

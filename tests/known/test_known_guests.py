@@ -201,6 +201,21 @@ def test_nor_does_it_after_a_forced_unexport(cast):
     expect(peek(there, 0) == b"B", "it overwrote what a later guest had flushed")
 
 
+@known_issue("it looks like a migration to a copy of the disk")
+@pytest.mark.parametrize("way", ["renamed", "removed while its host is away"])
+def test_a_stale_guest_is_not_migrated_onto_a_file_that_took_its_images_name(cast, way):
+    lab = cast.lab()
+    here, there = images(lab)
+    stale = writing(cast.qemu(blockdev(here)))
+    lab.hosts[0].stop()
+    there.rename(there.with_name("old")) if way == "renamed" else there.unlink()
+    writing(cast.qemu(blockdev(create(there))), "B").quit()
+    target = cast.target(blockdev(there))
+    if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 60):
+        target.writes("C", MiB)
+    expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
+
+
 @known_issue("with its System V memory gone too, a run directory that was removed looks like a reboot")
 def test_a_host_that_has_lost_its_witness_too_does_not_vouch_for_its_guests(cast):
     lab = cast.lab()
