@@ -1,5 +1,6 @@
 // How a writer hears that another host has named a successor for one of its files, without reading
-// its leases: by a bit in that host's slot, which every heartbeat reads anyway.
+// its leases: by a bit in that host's slot, which every heartbeat reads anyway. So it hears of a
+// time that has been set.
 //
 // Files share the bits, and a notice can be missed. It only says when to look.
 #pragma once

@@ -42,7 +42,9 @@ FileAttributes::FileAttributes(ImageContext& context, Images& images)
     : context_(context), session_(context.session), images_(images) {}
 
 void FileAttributes::start() {
-  if (context_.records_times) session_.background().spawn(keep_recording_times());
+  if (!context_.records_times) return;
+  session_.background().spawn(keep_recording_times());
+  session_.background().spawn(heed_notices());
 }
 
 Task<> FileAttributes::keep_recording_times() {
@@ -77,14 +79,47 @@ Task<Status> FileAttributes::record_time(std::shared_ptr<Content> content) {
   co_return ok();
 }
 
+Task<> FileAttributes::heed_notices() {
+  while (co_await context_.heartbeat.next_tick() && !context_.closing) {
+    TaskGroup group(session_.runtime());
+    for (auto& content : images_.written_and_heard_of()) {
+      group.spawn(look_for_a_set_time(std::move(content)));
+    }
+    (void)co_await group.join();
+  }
+}
+
+Task<> FileAttributes::look_for_a_set_time(std::shared_ptr<Content> content) {
+  const Result<FileRecords> records = co_await read_file(session_, content->root().file);
+  if (records && records->inode.has_a_set_time(content->root().written_at))
+    content->note_set_time();
+}
+
+bool FileAttributes::has_foreign_writer(const LeaseRecord& lease) const {
+  return context_.records_times && lease.writer && lease.writer != session_.self() &&
+         !lease.background && !context_.registry.has_ended(lease.writer);
+}
+
+// It hears after one heartbeat, and has read the inode by the next.
+Task<Status> FileAttributes::tell_the_writer(FileId file, Incarnation writer) {
+  Registry& registry = context_.registry;
+  context_.notices.post(file);
+  CO_TRY(co_await context_.heartbeat.announce());
+  CO_TRY(co_await registry.refresh(writer));
+  const SlotRecord& slot = registry.peer(writer.slot).record;
+  const uint64_t enough = slot.beats + 2;
+  const Duration deadline = context_.deadline(3 * session_.beat_interval());
+  while (slot.beats < enough && !registry.has_ended(writer) && !context_.has_passed(deadline)) {
+    CO_TRY(co_await session_.sleep(writer_poll_interval));
+    CO_TRY(co_await registry.refresh(writer));
+  }
+  co_return ok();
+}
+
 // Or that record would pass for a later write. No two hosts' clocks can be compared.
 Task<Status> FileAttributes::outwait_unrecorded_time(FileId file, FileRecords& records) {
   const Instant deadline = session_.runtime().now() + 2 * recording_period;
-  const auto has_foreign_writer = [&lease = records.lease, this] {
-    return lease.writer && lease.writer != session_.self() && !lease.background &&
-           !context_.registry.has_ended(lease.writer);
-  };
-  while (context_.records_times && has_foreign_writer() && session_.runtime().now() < deadline) {
+  while (has_foreign_writer(records.lease) && session_.runtime().now() < deadline) {
     CO_TRY(co_await session_.sleep(writer_poll_interval));
     CO_ASSIGN(records, co_await read_file(session_, file));
   }
@@ -238,6 +273,8 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
   if (!status && replaced_time) written_here->note_time_in_inode(*replaced_time);
   CO_TRY(status);
   note_win(note);
+  if (changes.modified && has_foreign_writer(records.lease) && session_.has(Feature::handoffs))
+    (void)co_await tell_the_writer(file, records.lease.writer);  // the time is set in any case
   co_return co_await describe(file, inode.record());
 }
 

@@ -8,7 +8,8 @@
 // - A time that is set stands for every earlier write. A peer first waits for the writer's record.
 // - Whoever next holds the file of a writer that died counts that as a write, unless the latest
 //   time was set. So the first write after that moves the root's time on before it is sent, if the
-//   writer knows of it: if it was set on that host, or before the lease was loaded.
+//   writer knows of it: if it was set on that host, or before the lease was loaded. A peer that
+//   sets it posts a notice, and waits for a writer that is awake to hear that.
 #pragma once
 
 #include "base/caller.h"
@@ -55,6 +56,10 @@ class FileAttributes {
 
   Task<> keep_recording_times();
   Task<Status> record_time(std::shared_ptr<Content> content);
+  Task<> heed_notices();
+  Task<> look_for_a_set_time(std::shared_ptr<Content> content);
+  bool has_foreign_writer(const LeaseRecord& lease) const;
+  Task<Status> tell_the_writer(FileId file, Incarnation writer);
   Task<Status> outwait_unrecorded_time(FileId file, FileRecords& records);
 
   Task<Result<Extents>> extents(FileId file, FileKind kind, bool has_root);

@@ -3,6 +3,7 @@ may hide what a writer that still has the file open has done."""
 
 import os
 import time
+from itertools import takewhile
 
 import pytest
 from lab_host import RESTART
@@ -110,6 +111,29 @@ def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):
     lab.atsfs("evict", peer.mount, host.name)
     time.sleep(LAG_SECONDS + 1)
     assert (peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file"
+
+
+def test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set(cast):
+    lab = cast.lab(san_options={"audit": "all"})
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
+    written = (host.mount / "file").stat().st_mtime_ns
+    wait_until(lambda: (peer.mount / "file").stat().st_mtime_ns == written, "the time of the write", 60)
+    inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
+
+    def is_set_and_heard():
+        """A writer that the machine starves is as good as stalled."""
+        os.utime(peer.mount / "file", ns=(LONG_AGO, LONG_AGO))
+        uses = [(event["host"], event["op"]) for event in lab.san.audit()
+                if any(first <= inode < first + count for first, count in event.get("ranges", ()))]
+        return (host.name, "read") in takewhile((peer.name, "compare_and_write").__ne__, reversed(uses))
+
+    wait_until(is_set_and_heard, "the writer to hear of the time", 60)
+    lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
+    writer.do(SAVE.format("B"))
+    host.kill()
+    lab.atsfs("evict", peer.mount, host.name)
+    wait_until(lambda: (peer.mount / "file").stat().st_mtime_ns != LONG_AGO, "a time that rsync would notice", 20)
 
 
 @pytest.mark.parametrize("change", [lambda path: os.setxattr(path, "user.a", b"2"),
