@@ -17,6 +17,6 @@ for that image, while `atsfs status` on its old host listed nobody.
 hid a guest from the other list, which then overwrote a newer disk; after a restart it had done so before this fix too. Now it leaves that list only as an export begins to serve it,
 which a second tester asked for: to look for a serving export once a second missed a short visit.
 A third had the image plugged in as a second device, which struck the guest off although the first was stale, and it overwrote a newer disk. The token had been dropped for any guest with a socket;
-now it stays, which `test_nor_does_a_visit_through_another_device` demands. Nobody has attacked that. By reading, a restart still forgets that guest, as it always did.
-That tester also had a rightful guest listed again by the end of its refused export, which is open and has a test that is expected to fail.
+now it stays, which `test_nor_does_a_visit_through_another_device` demands. Nobody has attacked that. A restart [still forgot that guest](second-device-hides-a-forced-off-guest.md).
+That tester also had a rightful guest listed again by the end of its refused export, which is fixed there too.
 `test_an_idle_export_does_not_hide_a_guest_that_was_forced_off` finds no stopped guest without that.

@@ -17,5 +17,4 @@ Not covered: the time until that host is back; a rollback to a lease whose last 
 **Attacks.** A stopped guest was resumed after a restart and migrated three times, was resumed after `--forget-lost-guests`, and was migrated on from where it had arrived, with locks and without.
 `cp --force` replaced an image once its writer's host was back with no guest. But two stale guests were still migrated, and wrote. One followed a rollback to a snapshot that was taken as it ran, which is
 the case above. The other followed an upgrade, after a later guest of its own host had written: that hold passes for its own. So "hides none" in the guide says too much.
-Both are open, and no fix has been tried. The lease's last hold passes for the guest's own if the host is the same, so the guest's record needs its own tenure, and a way to tell another history.
-`test_a_guest_is_not_migrated_over_a_snapshot_that_was_taken_as_it_ran` is expected to fail.
+Both are [since fixed](last-hold-passes-for-a-guests-own.md).

@@ -1,6 +1,6 @@
 # An old source whose export is forced off can be migrated over a newer disk
 
-Broken: P1, P4. Open. Found by a tester.
+Broken: P1, P4. Fixed. Found by a tester.
 
 **How it showed.** A guest on a socket migrated, its old QEMU was left, and `atsfs unexport --force` removed its export. Another wrote the image.
 The old QEMU was continued and migrated again, and its target overwrote that. With the export left in place it was refused.
@@ -8,11 +8,11 @@ The old QEMU was continued and migrated again, and its target overwrote that. Wi
 **Cause.** Only a guest that holds its image, or whose requests fail, [counts as stopped](restart-forgets-a-forced-off-guest.md). With no export,
 nothing stamps this one's rings anew, so they pass for a restored guest's.
 
-**Fix.** None was built. To count it as stopped, and list its host, would refuse every migration of the rightful guest for as long as the old QEMU
-lives. It is a case of [the second migration](second-migration-clears-a-stale-guest.md), and the note of stamps that is proposed there would cover it.
+**Fix.** Every guest that is connected as its export ends is recorded as [left over](second-migration-clears-a-stale-guest.md), until its process ends. Its
+host lists itself, and a socket then refuses an old stamp. The rightful guest's stamp is new, so it migrates as before.
 
-**Test.** `test_nor_does_it_after_a_forced_unexport`, which is expected to fail.
+**Test.** `test_so_is_an_old_source_whose_export_was_forced_off`, whose host is never listed without the fix.
 
-**Cost.** None.
+**Cost.** That of a left-over QEMU.
 
 **Attacks.** None yet.

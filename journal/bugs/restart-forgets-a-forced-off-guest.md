@@ -18,4 +18,4 @@ rejoin, and the test after it. All fail on the programs of 6366beb.
 host, and after a takeover its other disks are not resumed.
 
 **Attacks.** A guest that was forced off as it ran was refused, also after a new export and a restart. But one that was forced off after it had
-migrated away, and was then continued and migrated again, overwrote a newer disk, as it did before this fix ([open](released-guest-forced-off.md)). With its export left in place it was refused.
+migrated away, and was then continued and migrated again, overwrote a newer disk, as it did before this fix ([since fixed](released-guest-forced-off.md)). With its export left in place it was refused.

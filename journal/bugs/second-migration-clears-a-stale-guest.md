@@ -1,15 +1,24 @@
 # A second migration clears a stale guest
 
-Broken: that a guest whose memory is older than its disk never writes to it. Open. Found by a tester.
+Broken: that a guest whose memory is older than its disk never writes to it. Fixed but for three cases. Found by a tester.
 
 **How it showed.** An old source, a left-over target, or a guest that had arrived paused was migrated on, after another had written its disk. Its new target overwrote that. It takes a socket or no locks, and no fault.
 
-**Cause.** Only a fence, a stop or a forced unexport lists a host in the lease. The second target opens the image while nobody holds it, just as a restore does.
+**Cause.** Only a fence, a stop or a forced unexport listed a host in the lease. The second target opens the image while nobody holds it, just as a restore does.
 
-**Fix.** None. Two were weighed, and neither was built. To list the host of every QEMU that has given up a disk, or has yet to arrive, puts a write into each migration, and lets any source that has not ended yet block the next. A socket could refuse every stamp of another write count, but that is also what a guest has that is restored beside a copy of its disk. A note on the image of the stamps that it has given out would spare a new copy, though not one that is written in place, and is the next thing to try.
+**Fix.** QEMU migrates an old source again only after a `cont`, at which it seeks to the end of its image. That seek now fails if the disk has moved on, so a source that merely lingers needs no listing.
 
-**Test.** `test_a_second_migration_does_not_clear_a_stale_guest` and `test_nor_does_it_on_a_socket`, both expected to fail.
+Any other QEMU that may write an image and has no lease is judged once a second, as its next read would be. If it would be refused, its host lists itself [as for a stopped guest](fenced-guest-migrates.md), with `left_over` for a tenure, and takes that back when it has ended or been refused. Such an entry refuses a target on a file only while nobody holds the image, since the next attempt of a failed migration must work beside the first one's target. A socket goes by the guest's stamp: while such a QEMU may live, it refuses an old one of a hand-over as well as one of a pause. To do so for any listed host refused rightful restores after a crash, and was undone.
 
-**Cost.** None.
+What remains:
+
+- On a file, the new target starts while another guest holds the image. It is then that of the holder's own migration in [all that we see](fenced-guest-migrates.md). One that starts even earlier, while nobody holds it, looks like a restore.
+- On a socket, a paused source goes on in the same tenure, so its left-over target has the stamp that the source would give out at its next pause. A new tenure at each `cont` would mend that, but frees the image for a moment under every paused guest, and was not built.
+- The seconds before the listing. To list every target as it starts would close them, at two writes in each migration, and was not built.
+- By reading, a target that has its disk open only to read looks like the user of a backing file, and is not listed. Nor is one that holds QEMU's byte 100: a restore beside it is demanded by `test_target_is_refused_once_the_source_has_run_on`. Either matters only if QEMU migrates a disk that it has not taken up, which was not tried.
+
+**Test.** tests/guests/test_second_migrations.py. For the first two that remain, `test_a_left_over_target_cannot_be_migrated_over_a_guest_that_runs` and `test_the_left_over_target_of_a_paused_guest_is_not_cleared_by_a_second_migration` are expected to fail.
+
+**Cost.** A few reads a second for each waiting target on a socket, and a read at the seek of an old source. A write of the slot and of the lease for each left-over QEMU, and for a source with no locks that had only read and lingers. While it lives, its image takes no restore, no `cp --force` or `rm`, and no migration of a guest that does not hold it; and its host stays listed for any image with the same bit of 32. On a socket, a QEMU that connects to that image while nobody holds it waits for 5 s. The format gains one value, which an older daemon takes for a guest that is not stale, and does not replace with a later loss of that host's.
 
 **Attacks.** None yet.

@@ -232,6 +232,13 @@ bool Daemon::may_have_forgotten_a_guest() {
   return !unaccounted_->empty();
 }
 
+std::vector<Token> Daemon::idle_guests() {
+  std::vector<Token> idle;
+  if (!guard("left_over_guest_is_listed")) return idle;
+  for (const auto& service : services_) service->list_idle_guests(idle);
+  return idle;
+}
+
 // To other hosts, and to this machine's other volumes. False if there is no more to say.
 bool Daemon::announce_stopped_guests() {
   std::vector<FileId> files;
@@ -242,10 +249,20 @@ bool Daemon::announce_stopped_guests() {
     files.push_back(disk.file);
     guests.insert(disk.process);
     if (!disk.hold) continue;
-    GuestsHold& hold = stalest.try_emplace(disk.file, *disk.hold).first->second;
-    hold = std::min(hold, *disk.hold);
+    // One that knows nothing of this history knows of no hold.
+    const bool has_gone_back =
+        disk.hold->lineage && volume()->may_have_gone_back(*disk.hold->lineage);
+    const GuestsHold its_own = has_gone_back ? GuestsHold{} : *disk.hold;
+    GuestsHold& hold = stalest.try_emplace(disk.file, its_own).first->second;
+    hold = std::min(hold, its_own);
   }
   if (mount_) list_stopped_guests(*mount_, guests);
+  std::vector<Token> idle = idle_guests();
+  for (const Token& token : idle) {
+    if (!volume()->is_left_over(token)) continue;
+    files.push_back(token.file);
+    stalest.try_emplace(token.file, GuestsHold{left_over});
+  }
   std::erase_if(volume()->stranded_guests(), [this](const Token& token) {
     // A socket's guest, whose program is unknown, may be served through another of its devices.
     return !is_alive(token.process) ||
@@ -254,17 +271,19 @@ bool Daemon::announce_stopped_guests() {
   for (const Token& token : volume()->stranded_guests()) files.push_back(token.file);
   const bool is_announced =
       !may_have_forgotten_a_guest() && volume()->announce_stopped_guests(files);
-  volume()->tend_stranded_guests(std::move(stalest));
+  volume()->tend_stranded_guests(std::move(stalest), std::move(idle));
   return !is_announced || !files.empty();
 }
 
 // A guest that has lost a lease is stopped before the next life begins, so a life that has found
-// none need not look again, until it strands one itself.
+// none need not look again, until it strands one itself or one is left over.
 Task<> Daemon::watch_stopped_guests() {
   for (Incarnation without_any; !stopping_;) {
     const Incarnation life = volume()->incarnation();
-    if (life == without_any && volume()->stranded_guests().empty()) {
-      volume()->tend_stranded_guests();
+    std::vector<Token> idle = idle_guests();
+    if (life == without_any && volume()->stranded_guests().empty() &&
+        std::ranges::none_of(idle, std::bind_front(&Volume::is_left_over, volume()))) {
+      volume()->tend_stranded_guests({}, std::move(idle));
     } else {
       without_any = announce_stopped_guests() ? Incarnation{} : life;
     }

@@ -76,6 +76,7 @@ class Daemon final : public Host {
   Task<> try_until_done(std::function<Status()> attempt);
   Task<> find_forgotten_guests();
   bool may_have_forgotten_a_guest();
+  std::vector<Token> idle_guests();
   bool announce_stopped_guests();
   Task<> watch_stopped_guests();
   Task<Status> stay_joined();

@@ -89,6 +89,15 @@ class ExportService final : public Service {
       }
     }
   }
+  void list_idle_guests(std::vector<Token>& idle) override {
+    for (const ImageDisk* disk : disks()) disk->list_if_idle(idle);
+    for (const auto& [guest, files] : unexported_.of_living_guests()) {
+      for (FileId file : files) {
+        if (unexported_.hold_on(guest, file))
+          idle.push_back({.file = file, .process = guest, .stage = Stage::superseded});
+      }
+    }
+  }
 
  private:
   std::vector<ImageDisk*> disks() const {
@@ -125,6 +134,15 @@ class ExportService final : public Service {
     const ExportRecord& record = ended.disk()->record();
     if (!(record.is_connected() || record.token) || !is_alive(record.guest)) return;
     (void)unexported_.add(record.guest, record.options.file, 0, {});  // only root unexports
+    // Nothing can mark that device's rings any more, whatever becomes of the guest's other ones.
+    if (record.is_connected() && !record.options.read_only)
+      unexported_.note_hold(record.guest, record.options.file, GuestsHold{left_over});
+    const bool is_served_anew = std::ranges::any_of(disks(), [&](const ImageDisk* other) {
+      return other != ended.disk() && other->record().state == DiskState::serving &&
+             other->record().guest == record.guest &&
+             other->record().options.file == record.options.file;
+    });
+    if (is_served_anew) return;
     if (record.state == DiskState::serving || (record.is_connected() && record.fails_requests())) {
       (void)forced_off_.add(record.guest, record.options.file, 0, {});
       if (const auto hold = ended.disk()->guests_hold())

@@ -150,7 +150,13 @@ Task<> ImageDisk::connect(Process guest) {
     record_.arrival = notes_.arrival(hold_ ? hold_->handle().token() : Token{});
     record_.arrival.has_stranded_guests = !hold_ || hold_->handle().has_stranded_guests();
   }
+  if (hold_ && hold_->handle().may_await_a_guest_of_another_history())
+    record_.arrival.may_be_of_another_history = true;
   save();
+  if (hold_ && record_.state == connected) {
+    const bool may_be_left_over = co_await hold_->handle().may_await_a_left_over_guest();
+    record_.arrival.may_be_left_over |= may_be_left_over;
+  }
   if (is_new && hold_) co_await report_no_cache_if_true();
 }
 
@@ -449,6 +455,15 @@ void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
                    .hold = guests_hold(),
                    .attach = [this](const std::shared_ptr<Volume>&) { return attach(); }});
   if (is_suspended()) disks.back().conclude = std::bind_front(&ImageDisk::conclude, this);
+}
+
+// One that has handed over must first be continued, and is judged then.
+void ImageDisk::list_if_idle(std::vector<Token>& idle) const {
+  if (record_.state != connected || is_read_only()) return;
+  idle.push_back({.file = record_.options.file,
+                  .process = record_.guest,
+                  .opened_during = std::max(record_.arrival.holder, record_.arrival.last_known),
+                  .is_guests = true});
 }
 
 Result<Handle*> ImageDisk::attach() {

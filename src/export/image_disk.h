@@ -46,6 +46,7 @@ class ImageDisk final : public Disk {
   bool is_open_for_writing() const { return hold_ && !is_read_only(); }
   std::optional<GuestsHold> guests_hold() const;
   void list_if_stopped(std::vector<StoppedDisk>& disks);
+  void list_if_idle(std::vector<Token>& idle) const;
   // Lets the image go. No request may be running.
   Task<> close();
 

@@ -42,6 +42,13 @@ Tenure source_of(const Arrival& arrival, RingMark rings, WriteMark mark, Stamps 
   return must_be_next ? arrival.last_known : arrival.holder;
 }
 
+// A stopped guest's rings are settled only if it was paused. Any other stamp is left to a restore.
+bool has_a_bad_stamp(const Arrival& arrival, RingStamp stamp, WriteMark mark) {
+  if (arrival.may_be_of_another_history) return stamp != RingStamp::none;
+  return arrival.may_be_left_over ? is_of_another_count(stamp, mark.count)
+                                  : is_of_another_pause(stamp, mark.count);
+}
+
 }  // namespace
 
 Task<Status> ImageNotes::read(Volume& volume) {
@@ -70,7 +77,7 @@ Migration ImageNotes::migration(const Arrival& arrival, RingMark rings, WriteMar
           .is_another_stop = rings.stamp != stamp_of_hand_over(mark.count, stamps),
           // Such a stamp alone may be that of a guest which is restored beside a copy of its disk.
           .is_stranded = arrival.has_stranded_guests && stamps != Stamps::older &&
-                         is_of_another_pause(rings.stamp, mark.count) &&
+                         has_a_bad_stamp(arrival, rings.stamp, mark) &&
                          guard("paused_guest_does_not_escape_a_fence")};
 }
 

@@ -16,6 +16,8 @@ struct Arrival {
   Tenure holder;  // see Token::opened_during
   bool has_stranded_guests = false;
   Tenure last_known;  // no later one had written the image
+  // These are not saved, but found again at each connection.
+  bool may_be_left_over = false, may_be_of_another_history = false;
 };
 
 class ImageNotes {

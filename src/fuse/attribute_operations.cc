@@ -51,9 +51,18 @@ bool shows_a_guest_running_on(Opening& seeking) {
          guard("seek_shows_a_source_running_on");
 }
 
+// It cannot be migrated again until it has been continued, which this fails. So does a lock.
+Task<Status> refuse_old_source(Opening& seeking) {
+  const bool has_locks = seeking.file.locks->holds_exactly(seeking.id(), qemu_reads);
+  if (!runs_a_guest(seeking.program()) || has_locks || !guard("old_source_is_refused_its_seek"))
+    co_return ok();
+  co_return co_await seeking.handle->check_may_go_on();
+}
+
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
   forget_opens(request);
   if (info.fh) CO_TRY(co_await request.check_seeker(request.opening(info.fh)));
+  if (info.fh) CO_TRY(co_await refuse_old_source(request.opening(info.fh)));
   const bool runs_on = info.fh && shows_a_guest_running_on(request.opening(info.fh));
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();

@@ -100,6 +100,9 @@ class FuseService final : public Service {
   }
 
   void note_fence() override { filesystem_->files.note_fence(); }
+  void list_idle_guests(std::vector<Token>& idle) override {
+    filesystem_->files.list_idle_guests(idle);
+  }
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
     filesystem_->files.list_stopped_disks(
         disks, std::bind_front(&SizeRefresher::take_back_false_size, &filesystem_->size_refresher));

@@ -13,6 +13,23 @@ std::string name_of(Process guest, FileId file) {
   return fmt::format("{}-{}-{}", guest.id, guest.birth, file.inode_number());
 }
 
+std::string text_of(const GuestsHold& hold) {
+  const std::string text = fmt::format("{} {:d}", hold.known.value, hold.is_writer);
+  if (!hold.lineage) return text;
+  return fmt::format("{} {} {} {}", text, hold.own.value, hold.lineage->history,
+                     hold.lineage->breaks);
+}
+
+// An older daemon writes and reads only the first two.
+std::optional<GuestsHold> parse_hold(const std::string& record) {
+  std::istringstream text(record);
+  GuestsHold hold;
+  if (!(text >> hold.known.value >> hold.is_writer)) return std::nullopt;
+  if (Lineage lineage; text >> hold.own.value >> lineage.history >> lineage.breaks)
+    hold.lineage = lineage;
+  return hold;
+}
+
 }  // namespace
 
 GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
@@ -24,8 +41,7 @@ GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
     if (name >> guest.id >> dash >> guest.birth >> dash >> inode) {
       const FileId file = FileId::from_inode_number(inode);
       files_[guest].insert(file);
-      std::istringstream text(records_.load(record));
-      if (GuestsHold hold; text >> hold.known.value >> hold.is_writer) holds_[{guest, file}] = hold;
+      if (const auto hold = parse_hold(records_.load(record))) holds_[{guest, file}] = *hold;
     }
   }
   forget_ended_guests(files_.size());
@@ -73,7 +89,7 @@ void GuestFiles::note_hold(Process guest, FileId file, std::optional<GuestsHold>
   if (!has(guest, file) || hold == hold_on(guest, file)) return;
   holds_.erase({guest, file});
   if (hold) holds_[{guest, file}] = *hold;
-  save(guest, file, hold ? fmt::format("{} {:d}", hold->known.value, hold->is_writer) : "");
+  save(guest, file, hold ? text_of(*hold) : "");
 }
 
 std::optional<GuestsHold> GuestFiles::hold_on(Process guest, FileId file) const {

@@ -178,7 +178,8 @@ void OpenFiles::keep_hold(const OpenFile& file, const Token& guests, const Openi
   for (const Opening& opening : file.openings) {
     if (&opening == except || opening.closing) continue;
     const Token& token = opening.handle->token();
-    if (token.process == guests.process) latest = std::max(latest, hold_of(token));
+    if (token.process != guests.process) continue;
+    latest = std::max(latest, hold_of(token, opening.handle->own_tenure()));
   }
   guest_files_.note_hold(guests.process, guests.file, latest);
 }
@@ -377,10 +378,11 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
         if (resumed) resumed->file.changed.notify_all();
       };
       const Token& token = opening.handle->token();
+      const Tenure own = guest_files_.hold_on(token.process, id).value_or(GuestsHold{}).own;
       disks.push_back({.process = token.process,
                        .file = id,
                        .is_guests = is_guests(opening),
-                       .hold = hold_of(token),
+                       .hold = hold_of(token, own),
                        .attach = attach,
                        .lock_again = [&opening] { return lock_again(opening); },
                        .settle = std::bind_front(settle, opening.node()),
@@ -398,6 +400,22 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
                        .is_suspended = false,
                        .hold = guest_files_.hold_on(guest, file),
                        .attach = refuse});
+    }
+  }
+}
+
+// A source that has handed over or let go must first be continued, and is judged then. So is a
+// QEMU with locks, as it takes up its disk.
+void OpenFiles::list_idle_guests(std::vector<Token>& idle) const {
+  for (const auto& [id, file] : files_) {
+    for (const Opening& opening : file.openings) {
+      if (opening.closing || opening.handle->is_suspended()) continue;
+      if (file.locks->holds_exactly(opening.id(), qemu_reads)) continue;
+      const Token& token = opening.handle->token();
+      if (runs_a_guest(token.program) && opening.handle->user().reads_only_its_own() &&
+          !token.needs_lease() && !token.has_handed_over && !token.has_let_go) {
+        idle.push_back(token);
+      }
     }
   }
 }

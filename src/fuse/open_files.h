@@ -156,6 +156,7 @@ class OpenFiles {
   Opening* find_latest(Process process, FileId file, const Opening* except = nullptr);
   LocalWriters writers_of(FileId file) const;
   std::vector<Opening*> openings_on(uint64_t node, FileId file);  // but those that are closing
+  void list_idle_guests(std::vector<Token>& idle) const;          // see Service
   void wake_waiters();
   // Its requests are held no longer.
   void give_up_on(Opening& opening);

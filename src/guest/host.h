@@ -78,6 +78,8 @@ class Service {
   virtual bool has_writer_on_a_socket(FileId) { return false; }
   // They are valid until the next wait or, once attached, until their resume has ended.
   virtual void list_stopped_disks(std::vector<StoppedDisk>&) {}
+  // Those that may write a file, have no lease, and could be migrated with no call that we see.
+  virtual void list_idle_guests(std::vector<Token>&) {}
 };
 
 }  // namespace atsfs

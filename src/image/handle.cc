@@ -28,26 +28,18 @@ Error disk_has_moved_on() {
 
 // For a view that was still true after the read. A lease is taken before anything is written.
 bool has_moved_on(Handle& handle, const View& view) {
-  if (!handle.user().reads_only_its_own()) return false;
-  const ImageContext& context = handle.image().context();
-  const LeaseRecord& lease = view.basis;
-  const bool has_rival = lease.writer && !lease.background && lease.last_holder != context.host;
-  const Finding disk{.last_written_in = view.content->root().last_writers_tenure,
-                     .being_written_in = has_rival ? lease.tenure : Tenure{},
-                     .last_writer = view.content->root().last_writer,
-                     .carried_on = lease.carried_on,
-                     .cancellation = lease.last_cancellation,
-                     .arrival = lease.last_arrival_on_other_than(context.host)};
-  return judge(handle.token(), disk, Occasion::read) != Verdict::go_on;
+  return handle.user().reads_only_its_own() && handle.image().has_moved_on(handle.token(), view);
 }
 
-Task<Result<std::optional<StrandedGuest>>> look_for_stale_guest(std::shared_ptr<Image> image) {
+Task<Result<std::optional<StrandedGuest>>> look_for_stale_guest(std::shared_ptr<Image> image,
+                                                                bool is_held) {
   const LeaseRecord lease = image->lease_holder().basis();
   ImageContext& context = image->context();
   if (!lease.has_stranded_guests()) co_return std::nullopt;
   for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
     CO_TRY(co_await context.registry.refresh());
-    const auto stale = find_stale_guest(lease, image->id(), context.registry, context.geometry());
+    const auto stale =
+        find_stale_guest(lease, image->id(), is_held, context.registry, context.geometry());
     if (!stale || !stale->is_mounted || context.has_passed(deadline)) co_return stale;
     CO_TRY(co_await context.session.sleep(look_for_a_guests_end));
   }
@@ -154,6 +146,11 @@ WriteMark Handle::write_mark() const {
   return {root.write_count, root.last_writer};
 }
 
+Tenure Handle::own_tenure() const {
+  const Lease& lease = image_->lease_holder().lease();
+  return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
+}
+
 const Token& Handle::token() const {
   ATSFS_ASSERT(user_);
   return user_->token;
@@ -255,11 +252,37 @@ bool Handle::has_stranded_guests() const {
   return image_->lease_holder().basis().has_stranded_guests();
 }
 
+// A holder's target does not wait to hear whether that guest has just ended, or been refused.
+Task<bool> Handle::may_await_a_left_over_guest() {
+  const bool is_held = is_held_for(Access::exclusive);
+  const std::shared_ptr<Image> image = image_;
+  ImageContext& context = image->context();
+  for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
+    LeaseRecord lease = image->lease_holder().basis();
+    auto is_listed = [&] {
+      return std::ranges::count(lease.stranded, left_over, &Hold::tenure) > 0;
+    };
+    if (is_held || !is_listed()) co_return is_listed();
+    Status looked = co_await context.registry.refresh();
+    if (looked) forget_ended_guests(lease, image->id(), context.registry, context.geometry());
+    if (!is_listed() || context.has_passed(deadline)) co_return is_listed();
+    looked = co_await context.session.sleep(look_for_a_guests_end);
+    if (!looked) co_return true;
+    (void)co_await image->refresh();
+  }
+}
+
+bool Handle::may_await_a_guest_of_another_history() const {
+  return !is_held_for(Access::exclusive) &&
+         std::ranges::any_of(image_->lease_holder().basis().stranded,
+                             [](Hold hold) { return hold != Hold{} && hold.tenure == Tenure{}; });
+}
+
 // While that guest's host is away, the one that was started in its place must be free to migrate.
 Task<Status> Handle::check_source(bool is_for_writing, bool is_held) {
   const bool is_named =
       image_->lease_holder().basis().successor == image_->context().session.self();
-  CO_ASSIGN(const auto stale, co_await look_for_stale_guest(image_));
+  CO_ASSIGN(const auto stale, co_await look_for_stale_guest(image_, is_held));
   if (!stale || !guard("stranded_guest_gets_no_target")) co_return ok();
   if (is_held && !stale->is_mounted) co_return ok();
   if (!is_for_writing && !is_held && !is_named) {
@@ -272,7 +295,7 @@ Task<Status> Handle::check_source(bool is_for_writing, bool is_held) {
     co_return fail(Code::superseded,
                    "no guest can migrate to this image while one that remembers an older disk may "
                    "live on {}. Run 'atsfs resume' there, and end the processes that 'atsfs "
-                   "status' still lists",
+                   "status' still lists, or that its log calls left over",
                    host);
   }
   co_return fail(
@@ -343,6 +366,21 @@ bool Handle::count_seek() {
   if (token().seeks > 0 && !token().awaits_a_switchover()) return true;
   user_->amend([](Token& next) { ++next.seeks; });
   return false;
+}
+
+// With auto-read-only, QEMU opens the file to write only after this. An error of the array's would
+// only keep a rightful guest from running.
+Task<Status> Handle::check_may_go_on() {
+  const Token guests = token();
+  const bool is_its_disk = guests.is_open_for_writing || guests.has_written;
+  const bool has_locks = guests.has_handed_over || guests.takes_turns;  // and is judged at those
+  if (is_suspended() || !is_its_disk || has_locks || !guests.has_given_it_up()) co_return ok();
+  if (user_->is_superseded()) co_return fail(disk_has_moved_on());
+  const std::shared_ptr<Image> image = image_;
+  (void)co_await image->refresh();
+  const Result<bool> is_overtaken = co_await image->has_overtaken(guests);
+  if (is_overtaken.value_or(false)) co_return fail(disk_has_moved_on());
+  co_return ok();
 }
 
 std::shared_ptr<Shortcut> Handle::shortcut() { return image_->shortcut(*user_); }

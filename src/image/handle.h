@@ -53,6 +53,7 @@ class Handle {
   uint64_t size() const;
   bool is_leased() const;
   WriteMark write_mark() const;
+  Tenure own_tenure() const;  // of this host's writer lease, or 0
 
   // Takes the writer lease as a change would, and changes nothing. Then size() is exact, and
   // write_mark() is this tenure's.
@@ -99,6 +100,9 @@ class Handle {
   // Just after an open: its lease lists a guest that has lost the file. See
   // lease/stranded_guests.h.
   bool has_stranded_guests() const;
+  Task<bool> may_await_a_left_over_guest();  // likewise
+  // Likewise, one that remembers another history of the LUN, and no live host holds the file.
+  bool may_await_a_guest_of_another_history() const;
   // Just after the open of a guest that waits for a migration. Code::superseded if such a one may
   // be its source. A file that it may only ever read, as beneath an overlay, is left to it for
   // that.
@@ -121,6 +125,8 @@ class Handle {
   // The outcome of Volume::note_running_on(). To fail the seek would keep the guest from running.
   void note_cancellation(bool has_failed);
   Task<Status> let_go();  // it never writes again, nor does its guest read
+  // Its guest had given the file up, and takes it up again. Code::superseded if it has moved on.
+  Task<Status> check_may_go_on();
 
   const Token& token() const;
   // `keep` is called at once, and at each change before anything depends on it. No read, and no

@@ -112,6 +112,25 @@ Task<Result<std::optional<View>>> Image::view() {
   co_return co_await views_.get();
 }
 
+bool Image::has_moved_on(const Token& token, const View& view) const {
+  const LeaseRecord& lease = view.basis;
+  const bool has_rival = lease.writer && !lease.background && lease.last_holder != context_.host;
+  const Finding disk{.last_written_in = view.content->root().last_writers_tenure,
+                     .being_written_in = has_rival ? lease.tenure : Tenure{},
+                     .last_writer = view.content->root().last_writer,
+                     .carried_on = lease.carried_on,
+                     .cancellation = lease.last_cancellation,
+                     .arrival = lease.last_arrival_on_other_than(context_.host)};
+  return judge(token, disk, Occasion::read) != Verdict::go_on;
+}
+
+Task<Result<bool>> Image::has_overtaken(Token token) {
+  CO_ASSIGN(const std::optional<View> seen, co_await view());
+  if (seen) co_return has_moved_on(token, *seen);
+  if (!try_read()) co_return fail(lease_is_changing());
+  co_return judge(token, finding(), Occasion::lease) != Verdict::go_on;
+}
+
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
   if (lease_holder_.lease().is_held()) CO_TRY(co_await session_.vouch_for(session_.moment()));
@@ -130,7 +149,7 @@ Tenure Image::writers_tenure() const {
   if (!lease_holder_.is_viewed()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
   const LeaseRecord& seen = lease_holder_.basis();
   const bool is_stranded = std::ranges::any_of(seen.stranded, [&](Hold hold) {
-    return hold.host == seen.last_holder &&
+    return hold.host == seen.last_holder && hold.tenure != left_over &&
            !seen.carried_on.is_anothers(seen.last_held_in, hold.tenure);
   });
   // As it was before the sweep, or before its host's daemon was stopped under its guest.

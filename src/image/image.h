@@ -46,6 +46,9 @@ class Image : public std::enable_shared_from_this<Image> {
   Task<Status> publish();
   // For an open: what follows sees every close on another host (P10).
   Task<Status> refresh();
+  // A guest that has this token, and no lease, is to be refused.
+  bool has_moved_on(const Token& token, const View& view) const;
+  Task<Result<bool>> has_overtaken(Token token);
   // Just after a refresh: the tenure of the writer that is using the file, or 0.
   Tenure writers_tenure() const;
   // Under a lease, or just after a refresh.

@@ -422,7 +422,7 @@ Task<Status> LeaseHolder::forget_stranded_guests() {
   co_return co_await lease_.forget_stranded_guests();
 }
 
-Task<Status> LeaseHolder::list_stranded_guest(GuestsHold guest) {
+Task<Status> LeaseHolder::list_stranded_guest(std::optional<GuestsHold> guest) {
   auto step = co_await steps_.acquire();
   if (context_.closing) co_return ok();
   co_return co_await lease_.list_stranded_guest(guest);

@@ -71,7 +71,7 @@ class LeaseHolder {
   Task<Status> note_running_on();
   Task<Status> note_running_on(Token guests, std::function<void(uint32_t)> tell);
   Task<Status> forget_stranded_guests();
-  Task<Status> list_stranded_guest(GuestsHold guest);
+  Task<Status> list_stranded_guest(std::optional<GuestsHold> guest);
   Task<Status> strike_off_ended_guests();  // if the lease is held
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();

@@ -442,11 +442,12 @@ Task<Status> Lease::forget_stranded_guests() {
   });
 }
 
-Task<Status> Lease::list_stranded_guest(GuestsHold guest) {
+Task<Status> Lease::list_stranded_guest(std::optional<GuestsHold> guest) {
   co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
     if (!is_generation(next, file_)) return Decision::leave;
     const auto before = next.stranded;
-    strand_guest(next, host_tag(), guest);
+    if (guest) strand_guest(next, host_tag(), *guest);
+    if (!guest) std::ranges::replace(next.stranded, Hold{host_tag(), left_over}, Hold{});
     return next.stranded == before ? Decision::leave : Decision::write;
   });
 }

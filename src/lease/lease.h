@@ -73,7 +73,8 @@ class Lease {
   Task<Status> note_sharing();
   Task<Status> forget_stranded_guests();  // needs no lease
   // Nor does this. For a stopped guest here.
-  Task<Status> list_stranded_guest(GuestsHold guest);
+  // With nothing, it takes back the listing of a `left_over` guest.
+  Task<Status> list_stranded_guest(std::optional<GuestsHold> guest);
   // By our copies of the record and the slots.
   bool lists_an_ended_guest() const;
   Task<Status> strike_off_ended_guests();

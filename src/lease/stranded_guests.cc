@@ -26,19 +26,26 @@ void strand_guest(LeaseRecord& lease) {
 
 void strand_guest(LeaseRecord& lease, Hold hold) {
   // A host's earliest guest is its stalest.
-  if (std::ranges::count(lease.stranded, hold.host, &Hold::host) > 0) return;
-  *std::ranges::min_element(lease.stranded, {}, [](Hold listed) {
-    return std::pair(listed != Hold{}, listed.tenure);
-  }) = hold;
+  if (const auto own = std::ranges::find(lease.stranded, hold.host, &Hold::host);
+      own != lease.stranded.end()) {
+    own->tenure = std::min(own->tenure, hold.tenure);
+    return;
+  }
+  Hold& least = *std::ranges::min_element(lease.stranded, {}, [](Hold listed) {
+    return std::tuple(listed != Hold{}, listed.tenure != left_over, listed.tenure);
+  });
+  if (hold.tenure != left_over || least == Hold{} || least.tenure == left_over) least = hold;
 }
 
 void strand_guest(LeaseRecord& lease, HostTag host, GuestsHold guest) {
+  if (guest.known == left_over) return strand_guest(lease, {host, left_over});
   const bool has_gone_back =
       guest.known > lease.tenure ||
       (guest.is_writer && lease.last_holder != host && lease.last_held_in <= guest.known);
   if (has_gone_back) return strand_guest(lease, {host, {}});
   const bool was_the_last =
-      guest.is_writer && lease.last_holder == host && lease.earlier_hold.tenure <= guest.known;
+      guest.is_writer && lease.last_holder == host && lease.earlier_hold.tenure <= guest.known &&
+      (guest.own == Tenure{} || !lease.carried_on.is_anothers(lease.last_held_in, guest.own));
   strand_guest(lease, {host, was_the_last ? lease.last_held_in : guest.known});
 }
 
@@ -93,11 +100,14 @@ std::optional<StrandedGuest> find_lost_guest(LeaseRecord lease, FileId file,
   return std::nullopt;
 }
 
-std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file,
+std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file, bool is_held,
                                               const Registry& registry, const Geometry& geometry) {
   std::optional<StrandedGuest> found;
   for (const Hold& hold : lease.stranded) {
-    if (hold == Hold{} || !lease.carried_on.is_anothers(lease.last_held_in, hold.tenure)) continue;
+    const bool is_stale = hold.tenure == left_over
+                              ? !is_held
+                              : lease.carried_on.is_anothers(lease.last_held_in, hold.tenure);
+    if (hold == Hold{} || !is_stale) continue;
     const std::optional<StrandedGuest> guest = ask_slots(hold.host, file, registry, geometry);
     if (guest && (!found || guest->is_mounted > found->is_mounted)) found = guest;
   }

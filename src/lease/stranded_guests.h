@@ -9,6 +9,8 @@
 // - A host that lists itself has already said in its slot that it has such a guest.
 // - Each life does so for every stopped guest, since a repair, a rollback or the time before the
 //   feature may have left it off.
+// - It also does for each `left_over` guest. Those come of any failed migration, whose next attempt
+//   must work, so they stand in the way only while nobody holds the file, and push nobody out.
 #pragma once
 
 #include <optional>
@@ -48,8 +50,9 @@ std::optional<StrandedGuest> find_lost_guest(LeaseRecord lease, FileId file,
 // One whose host has said that it lives, or that one on a file with the same bit does.
 std::optional<HostTag> find_living_guest(const LeaseRecord& lease, FileId file,
                                          const Registry& registry, const Geometry& geometry);
-// One whose image another has held since. Of several, one whose host is mounted.
-std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file,
+// One whose image another has held since. Of several, one whose host is mounted. `is_held` is
+// whether a live host holds it.
+std::optional<StrandedGuest> find_stale_guest(const LeaseRecord& lease, FileId file, bool is_held,
                                               const Registry& registry, const Geometry& geometry);
 
 }  // namespace atsfs

@@ -169,7 +169,8 @@ Error explain(Verdict verdict, std::string_view rival) {
       return because(
           "another guest, perhaps this one's source, was resumed since this QEMU started");
     case Verdict::written_since_pause:
-      return because("the image has been written since this guest was paused, and its host fenced");
+      return because(
+          "the image has been written or rolled back since this guest last stopped on it");
     case Verdict::taken_over:
       return because("a peer took this host over; try 'atsfs resume'");
     case Verdict::lock_ended:

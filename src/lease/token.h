@@ -129,7 +129,7 @@ struct Migration {
   bool has_run_on = false;       // some guest has been resumed since then
   bool is_handed_over = false;   // one that had been has stopped again, after the last write
   bool is_another_stop = false;  // but this guest's memory is from a different stop
-  bool is_stranded = false;      // it was paused before the last write, and its host may be fenced
+  bool is_stranded = false;      // it stopped before the last write, and the lease listed a host
 };
 
 struct Finding {

@@ -37,9 +37,14 @@ RingStamp stamp_of_pause(uint32_t write_count, Stamps stamps) {
   return RingStamp(uint16_t(stamp_of_hand_over(write_count, stamps)) + stamps_of_a_kind);
 }
 
-bool is_of_another_pause(RingStamp stamp, uint32_t write_count) {
-  return uint16_t(stamp) > stamps_of_a_kind && stamp != RingStamp::paused &&
+bool is_of_another_count(RingStamp stamp, uint32_t write_count) {
+  return stamp != RingStamp::none && stamp != RingStamp::paused &&
+         stamp != stamp_of_hand_over(write_count, Stamps::with_counted_pauses) &&
          stamp != stamp_of_pause(write_count, Stamps::with_counted_pauses);
+}
+
+bool is_of_another_pause(RingStamp stamp, uint32_t write_count) {
+  return uint16_t(stamp) > stamps_of_a_kind && is_of_another_count(stamp, write_count);
 }
 
 RingMark read_mark(const GuestMemory& memory, const RingSetup& setup) {

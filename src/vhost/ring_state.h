@@ -32,6 +32,7 @@ enum class RingStamp : uint16_t {
 enum class Stamps { older, with_counted_pauses };
 RingStamp stamp_of_hand_over(uint32_t write_count, Stamps stamps);
 RingStamp stamp_of_pause(uint32_t write_count, Stamps stamps);
+bool is_of_another_count(RingStamp stamp, uint32_t write_count);
 bool is_of_another_pause(RingStamp stamp, uint32_t write_count);
 
 struct RingMark {

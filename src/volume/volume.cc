@@ -1,5 +1,7 @@
 #include "volume/volume.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/hooks.h"
 #include "claim/fencing.h"
 #include "claim/settings_note.h"
@@ -56,7 +58,8 @@ struct Volume::Parts {
   }
   Task<> watch_superblock(std::function<void(VolumeOutline)> save_outline);
   Task<Status> give_everything_back();
-  Task<> tend_stranded_guests(std::map<FileId, GuestsHold> stopped);
+  Task<> tend_stranded_guests(std::map<FileId, GuestsHold> stopped, std::vector<Token> idle);
+  Task<> find_overtaken_guests(std::vector<Token> idle);
 
   HostSession session;
   Membership membership;
@@ -75,7 +78,10 @@ struct Volume::Parts {
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
   Signal never{session.runtime()};
-  std::set<FileId> listed_as_stranded;  // once is enough, and leaves the operator the last word
+  // Once for each stop is enough, and leaves the operator the last word.
+  std::map<FileId, GuestsHold> listed_as_stranded;
+  std::set<FileId> no_longer_left_over;
+  std::vector<Token> overtaken;
   bool is_tending = false;
   bool uses_the_settings_note = false;
 
@@ -425,22 +431,70 @@ bool Volume::announce_stopped_guests(std::span<const FileId> files) {
 
 std::vector<Token>& Volume::stranded_guests() { return parts_->context.stranded; }
 
-Task<> Volume::Parts::tend_stranded_guests(std::map<FileId, GuestsHold> stopped) {
+Task<> Volume::Parts::tend_stranded_guests(std::map<FileId, GuestsHold> stopped,
+                                           std::vector<Token> idle) {
+  // The slot's word may not do that: a guest that has been refused since still counts there.
+  for (FileId file : std::exchange(no_longer_left_over, {})) {
+    if (context.closing) break;
+    const std::shared_ptr<Image> image = images.get(file);
+    (void)co_await image->lease_holder().list_stranded_guest(std::nullopt);
+  }
+  std::erase_if(stopped, [&](const auto& entry) {
+    return listed_as_stranded.contains(entry.first) ||
+           entry.first.index.value >= context.geometry().files;
+  });
+  if (!stopped.empty()) {
+    // Or a peer would strike this host off on its old word.
+    const Status announced = co_await heartbeat.announce();
+    if (!announced) stopped.clear();
+  }
   for (const auto& [file, guest] : stopped) {
-    if (listed_as_stranded.contains(file) || file.index.value >= context.geometry().files) continue;
     if (context.closing) break;
     const std::shared_ptr<Image> image = images.get(file);
     const Status listed = co_await image->lease_holder().list_stranded_guest(guest);
-    if (listed) listed_as_stranded.insert(file);
+    if (listed) listed_as_stranded[file] = guest;
   }
   (void)co_await images.strike_off_ended_guests();
+  co_await find_overtaken_guests(std::move(idle));
   is_tending = false;
 }
 
-void Volume::tend_stranded_guests(std::map<FileId, GuestsHold> stopped) {
+Task<> Volume::Parts::find_overtaken_guests(std::vector<Token> idle) {
+  std::vector<Token> found;
+  for (const Token& token : idle) {
+    if (context.closing || token.file.index.value >= context.geometry().files) continue;
+    Result<bool> is_overtaken = true;
+    const std::shared_ptr<Image> image = images.get(token.file);
+    if (token.stage != Stage::superseded) is_overtaken = co_await image->has_overtaken(token);
+    const bool was_overtaken = std::ranges::count(overtaken, token) > 0;
+    if (!is_overtaken.value_or(was_overtaken)) continue;
+    found.push_back(token);
+    if (was_overtaken) continue;
+    spdlog::info("process {} may be left over, with an old memory of inode {}", token.process.id,
+                 token.file.inode_number());
+  }
+  overtaken = std::move(found);
+}
+
+void Volume::tend_stranded_guests(std::map<FileId, GuestsHold> stopped, std::vector<Token> idle) {
   if (is_fenced() || parts_->context.closing || !parts_->session.has(Feature::stale_guests)) return;
-  if (!std::exchange(parts_->is_tending, true))
-    parts_->session.background().spawn(parts_->tend_stranded_guests(std::move(stopped)));
+  std::erase_if(parts_->listed_as_stranded, [&](const auto& listed) {
+    const auto& [file, hold] = listed;
+    if (stopped.contains(file)) return stopped.at(file) != hold;
+    if (hold.known == left_over) parts_->no_longer_left_over.insert(file);
+    return true;
+  });
+  if (std::exchange(parts_->is_tending, true)) return;
+  parts_->session.background().spawn(
+      parts_->tend_stranded_guests(std::move(stopped), std::move(idle)));
+}
+
+bool Volume::may_have_gone_back(Lineage since) const {
+  return since.history != lineage().history || parts_->membership.may_have_lost_writes(since);
+}
+
+bool Volume::is_left_over(const Token& idle) const {
+  return idle.stage == Stage::superseded || std::ranges::count(parts_->overtaken, idle) > 0;
 }
 
 void Volume::hurry() { parts_->context.is_hurried = true; }

@@ -180,9 +180,13 @@ class Volume {
   bool announce_stopped_guests(std::span<const FileId> files);
   // The guests that this life has itself taken a file from. The caller drops those that have ended.
   std::vector<Token>& stranded_guests();
-  // In the background: lists this host in the leases of its `stopped` guests, and strikes off the
-  // ended guests in those that it holds.
-  void tend_stranded_guests(std::map<FileId, GuestsHold> stopped = {});
+  // In the background: lists this host in the leases of its `stopped` guests, strikes off the
+  // ended guests in those that it holds, and looks which of its `idle` guests have been overtaken.
+  void tend_stranded_guests(std::map<FileId, GuestsHold> stopped, std::vector<Token> idle);
+  // The LUN may be older than it was in that lineage, whatever its tenures say.
+  bool may_have_gone_back(Lineage since) const;
+  // By the last such look. A token that has changed since, as by a claim, is not known to be.
+  bool is_left_over(const Token& idle) const;
   // The name of a host on which a guest that has lost the file may live, or nothing.
   Task<Result<std::string>> host_of_lost_guest(FileId file);
   Task<Status> forget_stranded_guests(FileId file);

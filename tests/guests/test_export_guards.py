@@ -33,6 +33,8 @@ GUEST_TESTS = {
     "cut_off_settling_is_finished": "test_the_daemon_dies_within_a_hand_over and flushed",
     "backing_file_is_locked_for_its_guest": "test_an_overlay_without_locks_keeps_writers_off",
     "left_over_target_is_superseded": "test_nor_can_it_if_its_source_kept and cancelled",
+    "left_over_guest_is_listed": "test_a_restart_does_not_forget_a_forced_off_guest",
+    "old_source_is_refused_its_seek": "test_an_old_source_without_locks_is_neither and blockdev",
     "paused_guest_does_not_escape_a_fence": "test_a_paused_guest_that_cannot_be_resumed",
     "qemus_lock_is_vouched_for": "test_a_fenced_descriptor_cannot_take_qemus_lock_again",
     "resume_checks_what_was_only_read": "test_a_guest_without_locks_is_not_resumed_over_a_write",

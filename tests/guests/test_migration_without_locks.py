@@ -103,13 +103,9 @@ def test_source_never_writes_again_though_the_targets_host_is_killed(make_fleet,
         source.migrate_to(target)
         target.wait_for_progress().qmp("stop")
         target.host.kill()
-    if disk.format == "qcow2":  # whose header is read again first
-        with pytest.raises(QmpError, match="Device or resource busy"):
-            source.qmp("cont")
-        assert source.status() != "running"
-    else:
+    with pytest.raises(QmpError, match="Device or resource busy"):
         source.qmp("cont")
-        source.wait_for(IO_ERROR)
+    assert source.status() != "running"
     source.kill()
     assert not source.said(WRONG_DATA)
     assert fleet.writers() == ["h0", "h1"]

@@ -310,7 +310,6 @@ def test_a_source_that_its_successor_made_let_go_is_never_ended_and_never_writes
     evict_and_rejoin(lab)
     write_elsewhere(peer.mount / "disk")
     assert resume(lab, host.mount, "--end-taken")[1][source.process.pid]["state"] == "refused"
-    migrate_to_nowhere(source)
-    try_to_run_on(source)
+    try_to_run_on(source)  # its last `cont` failed, so it is still at its switchover
     assert is_as_written_elsewhere(host.mount / "disk")
     source.status()

@@ -9,7 +9,6 @@ from cast import comes_true, create, name_successor, peek
 
 from known_issues import expect, known_issue
 from lab_host import remove_witness
-from machines import VHOST
 from mounted import MiB, run
 from processes import wait_until
 
@@ -132,75 +131,6 @@ def test_a_guest_migrates_although_an_old_one_lives_on_a_dead_mount(cast):
     expect(guest.migrates_to(cast.target(blockdev(here))), "the rightful guest's target was refused")
 
 
-@known_issue("a guest that has lost its disk without a fence is listed nowhere")
-def test_a_second_migration_does_not_clear_a_stale_guest(cast):
-    lab = cast.lab(hosts=3)
-    here, there, third = images(lab)
-    stale = writing(cast.qemu(blockdev(here, locking="off")))
-    name_successor(lab, there)
-    guest = cast.target(blockdev(there, locking="off"))
-    assert stale.migrates_to(guest)
-    wait_until(lambda: guest.status() == "running", "the target to run", 120)
-    writing(guest, "B").quit()
-    wait_until(lambda: lab.atsfs("can-migrate", there, "--from-any", check=False).returncode, "the release", 120)
-    stale.qmp("cont")
-    target = cast.target(blockdev(third, locking="off"))
-    if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 10):
-        target.writes("C", MiB)
-    expect(peek(third, MiB) == b"B", "it overwrote what a later guest had flushed")
-
-
-@known_issue("an old stamp in its rings may be that of a guest which is restored beside a copy")
-def test_nor_does_it_on_a_socket(cast):
-    def state(host):
-        return host.call("exports")[0]["state"]
-
-    lab = cast.lab(hosts=3)
-    (first, _, last), (here, _, _) = lab.hosts, images(lab)
-    for host in lab.hosts:
-        lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
-    disks = [vhost(host.directory / "socket") for host in lab.hosts]
-    source = cast.qemu(disks[0])
-    wait_until(lambda: state(first) == "serving", "the guest to be served", 120)
-    time.sleep(3)  # for the firmware to give up booting
-    source.qmp("stop")
-    stale = cast.target(disks[1], "-S")
-    assert source.migrates_to(stale)
-    source.kill()
-    wait_until(lambda: state(first) == "idle", "the source to be gone", 120)
-    writing(cast.qemu(blockdev(here)), "B").quit()
-    target = cast.target(disks[2], "-S")
-    if stale.migrates_to(target):
-        target.qmp("cont")
-        wait_until(lambda: state(last) not in ("connected", "idle"), "the export to judge its guest", 120)
-    expect(state(last) != "serving", "it was served a disk that a later guest had written")
-
-
-@known_issue("a guest that had given its disk up is not listed when its export is forced off")
-def test_nor_does_it_after_a_forced_unexport(cast):
-    fleet = cast.fleet(cast.lab())
-    fleet.create_image(VHOST)
-    lab, (host, peer) = fleet.lab, fleet.lab.hosts
-    write, there = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock oflag=direct conv=fsync", peer.mount / "disk"
-    stale = fleet.wake(host, VHOST)
-    stale.run(write.format("A"))
-    first = fleet.target(peer, VHOST, arguments=["-S"])
-    stale.migrate_to(first)
-    first.kill()
-    wait_until(lambda: stale.export()["state"] == "released", "the release", 120)
-    lab.atsfs("unexport", host.mount / "disk", "--force")
-    wait_until_free(lab, there)
-    writing(cast.qemu(blockdev(there)), "B", 0).quit()
-    stale.qmp("cont")
-    target = fleet.target(peer, VHOST)
-    stale.migrate_to(target)
-    stale.kill()
-    wait_until(lambda: target.status() != "inmigrate", "the switchover", 120)
-    target.qmp("cont")
-    target.attempt(write.format("C"))
-    expect(peek(there, 0) == b"B", "it overwrote what a later guest had flushed")
-
-
 @known_issue("it looks like a migration to a copy of the disk")
 @pytest.mark.parametrize("way", ["renamed", "removed while its host is away"])
 def test_a_stale_guest_is_not_migrated_onto_a_file_that_took_its_images_name(cast, way):
@@ -245,10 +175,30 @@ def test_a_standby_keeps_a_shared_disk_when_the_other_guest_is_started_again(cas
     expect(standby.reads("B", MiB) and standby.writes("C", MiB), "the standby has lost its disk")
 
 
-@known_issue("the older lease names the same hold")
-def test_a_guest_is_not_migrated_over_a_snapshot_that_was_taken_as_it_ran(cast):
+@known_issue("nothing tells a left-over QEMU's target from that of the image's holder")
+def test_a_left_over_target_cannot_be_migrated_over_a_guest_that_runs(cast):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    stale = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(stale)
+    source.qmp("cont")
+    lab.atsfs("handoff", here, "--cancel")
+    writing(source, "B")
+    target = cast.target(blockdev(third, locking="off"))
+    source.quit()
+    wait_until_free(lab, third)
+    if stale.migrates_to(target):
+        target.qmp("cont")
+        target.writes("C", MiB)
+    expect(peek(third, MiB) == b"B", "it overwrote what its source had flushed")
+
+
+@known_issue("the older lease names the same hold, and only the guest's own host knows better")
+def test_a_guest_is_not_migrated_over_a_rollback_while_its_host_is_away(cast):
     lab = cast.lab(size="1G", stale_window="6s")
-    (host, peer), (here, there) = lab.hosts, images(lab)
+    peer, (here, there) = lab.hosts[1], images(lab)
     lun, snapshot = lab.san.directory / "lun", lab.directory / "snapshot"
     guest = writing(cast.qemu(blockdev(here)))
     for each in lab.hosts:
@@ -263,8 +213,7 @@ def test_a_guest_is_not_migrated_over_a_snapshot_that_was_taken_as_it_ran(cast):
     run("cp", "-a", "--sparse=always", snapshot, lun)
     lab.san.start()
     peer.start()
-    host.start()
-    wait_until(lambda: lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["fields"]["stranded"], "the listing")
+    lab.atsfs("evict", peer.mount, "h0", check=False)  # unless its start has seen to that
     assert peek(there, MiB) == b"A"
     target = cast.target(blockdev(there))
     runs = (target.status() == "inmigrate" and guest.migrates_to(target)

@@ -2,7 +2,7 @@
 
 import os
 
-from cast import comes_true, create
+from cast import comes_true
 from machines import VHOST
 
 from known_issues import expect, known_issue
@@ -26,19 +26,23 @@ def test_a_guest_is_told_of_a_resize_that_came_just_before_its_migration(cast):
            "the guest has its old size")
 
 
-@known_issue("the end of any refused export lists its guest")
-def test_a_guest_that_is_served_again_is_not_listed_when_its_refused_export_is_forced_off(cast):
-    lab = cast.lab(hosts=1)
-    host = lab.hosts[0]
-    image, first = create(host.mount / "disk"), host.directory / "first"
-    lab.atsfs("export", image, "--socket", first)
-    guest = cast.program(host.directory, imports="front_end").do("disk = FrontEnd('first')")
-    assert guest.ask("disk.writes(b'A')")
-    lab.atsfs("unexport", image, "--force")
-    lab.atsfs("export", image, "--socket", first)
-    guest.do("disk.connect()")
-    wait_until(lambda: host.call("exports")[0]["state"] == "refused", "the refusal")
-    lab.atsfs("export", image, "--socket", host.directory / "again")
-    assert guest.do("other = FrontEnd('again')").ask("other.writes(b'B')")
-    lab.atsfs("unexport", image, "--socket", first, "--force")
-    expect(comes_true(lambda: not host.call("state")["stopped_guests"], 3), "a running guest counts as stopped")
+@known_issue("a paused guest goes on in the same tenure, so the stamp of that pause stays good")
+def test_the_left_over_target_of_a_paused_guest_is_not_cleared_by_a_second_migration(cast):
+    write = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock conv=fsync"
+    fleet = cast.fleet(cast.lab())
+    host, peer = fleet.lab.hosts
+    fleet.create_image(VHOST)
+    source = fleet.wake(host, VHOST)
+    source.run(write.format("A"))
+    source.qmp("stop")
+    stale = fleet.target(peer, VHOST)
+    source.migrate_to(stale)
+    source.qmp("cont")
+    source.run(write.format("B"))
+    source.kill()
+    wait_until(lambda: source.export()["state"] == "idle", "the source to be gone", 120)
+    target = fleet.target(host, VHOST)
+    stale.migrate_to(target)
+    target.qmp("cont")
+    wait_until(lambda: target.export()["state"] not in ("connected", "idle"), "the export to judge its guest", 120)
+    expect(target.export()["state"] != "serving", "it was served a disk that its source had gone on to write")
