@@ -2,7 +2,7 @@
 
 import pytest
 from bare_qemu import blockdev, drive
-from cast import create, fence, name_successor, peek
+from cast import comes_true, create, fence, name_successor, peek
 from lab_host import RESTART
 from machines import VHOST
 from mounted import MiB
@@ -12,7 +12,7 @@ from test_stale_guests import (WRITE, assert_is_refused_until_it_ends, bare_gues
 
 
 def wait_until_listed(lab):
-    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
+    assert comes_true(lambda: is_listed_as_stranded(lab), 60)
 
 
 @pytest.mark.parametrize("way", [blockdev, drive])
