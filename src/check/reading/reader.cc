@@ -100,6 +100,7 @@ Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
 
   Reader reader(runtime, device);
   reader.volume_ = original ? *original : *copy;
+  reader.as_opened_ = {reader.superblock(), copy ? copy->superblock : reader.superblock()};
   if (!original) {
     reader.flaws_.push_back({superblock_address, "the superblock is damaged; its copy is intact"});
   } else if (!copy || !is_copy_of(*copy, *original)) {

@@ -60,6 +60,11 @@ class Reader {
     return outdated_deadlines_.value_or(superblock().deadlines());
   }
 
+  // What open() found in sector 0 or in the copy. For a damaged one, it is the other.
+  const Superblock& as_opened(Sector address) const {
+    return as_opened_[address == superblock_copy_address];
+  }
+
   // With other settings than its superblock has.
   Reader with(Features features, uint64_t drains_on) const;
 
@@ -92,6 +97,7 @@ class Reader {
   Runtime* runtime_;
   Device* device_;
   VolumeDescription volume_;
+  std::array<Superblock, 2> as_opened_;
   std::vector<Flaw> flaws_;
   uint32_t regained_regions_ = 0;
   uint64_t noted_version_ = 0;

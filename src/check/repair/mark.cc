@@ -43,6 +43,20 @@ Status require_same_settings(const SectorBytes& found, const Reader& reader) {
   return ok();
 }
 
+// The mark would undo it.
+Status require_same_size_and_verdict(const SectorBytes& found, Sector address,
+                                     const Reader& reader) {
+  const auto now = decode_superblock(found, address, Features{UINT32_MAX});
+  const Superblock& before = reader.as_opened(address);
+  if (!now || (now->superblock.shape.regions == before.shape.regions &&
+               now->superblock.drains_on == before.drains_on)) {
+    return ok();
+  }
+  return fail(
+      Code::busy,
+      "the volume's size or its verdict on draining has changed during the repair; run it again");
+}
+
 }  // namespace
 
 Mark::Mark(const Reader& reader)
@@ -67,6 +81,8 @@ Task<Status> Mark::set() {
   CO_TRY(co_await read_sectors(device, superblock_copy_address, copy));
   CO_TRY(co_await read_sectors(device, superblock_address, original));
   CO_TRY(require_same_settings(original, reader_));
+  CO_TRY(require_same_size_and_verdict(original, superblock_address, reader_));
+  CO_TRY(require_same_size_and_verdict(copy, superblock_copy_address, reader_));
   ours_ = superblock_after(original, superblock_address, true);
   std::array order{superblock_copy_address, superblock_address};
   if (!reader_.flaws().empty() && reader_.flaws()[0].address == superblock_address) {

@@ -1,0 +1,17 @@
+# A slow repair undid a grow
+
+Fsynced data in the new space was lost. **Fixed.** Found by a tester of the operator's tools.
+
+**How it showed.** A repair was started while a host was mounted, and one of its reads stalled. The host grew the volume, wrote and unmounted.
+The repair wrote the old size back, made holes of 246 of 400 MiB, and said "consistent".
+
+**Cause.** It reads the superblock long before it looks for hosts. As it set its mark it compared features, deadlines and the volume's id, but not the size,
+nor the verdict on draining.
+
+**Fix.** It refuses if either of those, in sector 0 or in the copy, is not what it first read.
+
+**Test.** `test_a_stalled_repair_does_not_undo_a_grow`. Without the fix the repair goes on. The verdict has no test.
+
+**Cost.** Such a repair must be run again.
+
+**Attacks.** None yet.
