@@ -47,3 +47,25 @@ def test_a_stalled_repair_does_not_undo_a_grow(make_lab):
     repair(lab)
     with opened(host.start().mount / "image") as file:
         assert all(os.pread(file, 4, block * MiB) == b"data" for block in range(300))
+
+
+@pytest.mark.parametrize("journals_too", [False, True])
+def test_a_file_whose_writers_slot_and_journal_are_wiped_does_not_keep_its_name(make_lab, journals_too):
+    lab = make_lab(hosts=1, size="1G", stale_window="3s")
+    host = lab.hosts[0]
+    (host.mount / "image").write_bytes(b"x" * MiB)
+    host.stop()
+    journals, end = 2056, sector_of(lab, "region", "0")  # docs/format.md
+    with doomed(host.start().mount / "image") as file:
+        os.pwrite(file, b"y" * 4096, 5 * MiB)
+        os.fsync(file)
+        host.kill()
+    overwrite(lab, 0, bytes(MiB))
+    if journals_too:
+        overwrite(lab, journals, bytes((end - journals) * 512))
+    repair(lab)
+    (image,) = host.start().mount.rglob("*image")
+    if journals_too:
+        assert image.parent.name == "lost+found"
+    else:
+        assert image.name == "image" and image.read_bytes()[5 * MiB:] == b"y" * 4096

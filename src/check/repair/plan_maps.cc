@@ -50,8 +50,17 @@ class MapPlanner {
     co_return records_with_no_lease(root, file);
   }
 
+  // Or it never wrote a record: with its slot gone, nothing tells the two apart.
+  bool has_lost_its_journal(Incarnation host) const {
+    const bool has_a_ring = host.slot.value < wreck_.geometry().host_slots;
+    if (!host || !has_a_ring || wreck_.registry.slot(host.slot)) return false;
+    const auto journal = wreck_.journals.find(host.slot);
+    return journal == wreck_.journals.end() || journal->second.host.number < host.number;
+  }
+
   Unapplied records_under(const LeaseRecord& lease, FileFate& file) const {
     Unapplied result{lease.writer};
+    file.lost_data |= !lease.background && has_lost_its_journal(lease.writer);
     for (const auto& [slot, journal] : wreck_.journals) {
       if (journal.was_replayed) continue;
       // A lease that has gone back in time no longer says whose records count.

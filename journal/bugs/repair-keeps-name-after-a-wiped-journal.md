@@ -1,0 +1,16 @@
+# A file kept its name although its writer's slot and journal were wiped
+
+Fsynced writes read as zeros, and nothing said so. **Fixed.** Found by a tester of the operator's tools.
+
+**How it showed.** A writer crashed, and a `dd` went over the slots and both copies of the journals. The repair said only "write a new lease".
+
+**Cause.** A repair doubted a file only for what it found in a journal, and here it found none.
+
+**Fix.** A file is set aside if its lease names a writer whose slot is destroyed, and that ring has no page of that life or of a later one.
+If the slot is intact, this is still [the known issue](journals-last-page.md).
+
+**Test.** `test_a_file_whose_writers_slot_and_journal_are_wiped_does_not_keep_its_name`. Without the fix it keeps it.
+
+**Cost.** If a host had written nothing since it mounted or restarted, then died, and its slot is destroyed, the files that it held are set aside needlessly.
+
+**Attacks.** None yet.
