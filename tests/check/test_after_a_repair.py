@@ -69,3 +69,21 @@ def test_a_file_whose_writers_slot_and_journal_are_wiped_does_not_keep_its_name(
         assert image.parent.name == "lost+found"
     else:
         assert image.name == "image" and image.read_bytes()[5 * MiB:] == b"y" * 4096
+
+
+def test_a_dead_readers_lease_does_not_come_to_life(make_lab):
+    lab = make_lab(hosts=1, size="1G", stale_window="3s", format_options=["--max-hosts", "2"])
+    host = lab.hosts[0]
+    (host.mount / "base").write_text("data")
+    for _ in range(3):
+        host.stop()
+        host.start()
+    with doomed(host.mount / "base", os.O_RDONLY) as file:
+        set_lock(file, fcntl.F_RDLCK, QEMU_FORBIDS_WRITERS)
+        host.kill()
+    overwrite(lab, 0, bytes(MiB))
+    repair(lab)
+    for _ in range(8):
+        host.start()
+        assert lab.json("ls")["files"][0]["readers"] == []
+        host.stop()

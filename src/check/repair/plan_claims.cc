@@ -19,6 +19,20 @@ bool is_from_the_future(const Wreck& wreck, Incarnation owner) {
   return owner.number > number_after_repair(wreck, owner.slot);
 }
 
+// So would these, since a destroyed slot's numbers may be used again.
+bool has_a_lost_successor(const Wreck& wreck, const LeaseRecord& lease) {
+  return !wreck.registry.slot(lease.successor.slot) && is_from_the_future(wreck, lease.successor);
+}
+
+bool drop_lost_readers(const Wreck& wreck, LeaseRecord& lease) {
+  bool has_dropped = false;
+  for (SlotIndex index; index.value < wreck.geometry().host_slots; ++index) {
+    if (!wreck.registry.slot(index))
+      has_dropped |= std::exchange(lease.readers[index.value], 0) != 0;
+  }
+  return has_dropped;
+}
+
 // Guests that outlive the repair compare these with what they once saw.
 void keep_counters(const LeaseRecord& old, LeaseRecord& next) {
   next.reuse_count = old.reuse_count;
@@ -42,11 +56,14 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
   if (file.is_deleted) {
     plan.say("finish deleting {}", file.path);
   } else if (old && old->record.in_use && old->record.generation == file.id.generation &&
-             !old->record.damaged && !is_from_the_future(wreck, old->record.writer)) {
-    if (old->record.has_root || !file.has_root) return;
-    plan.say("record in the lease of {} that it has a root page", file.path);
+             !old->record.damaged && !is_from_the_future(wreck, old->record.writer) &&
+             !has_a_lost_successor(wreck, old->record)) {
     LeaseRecord amended = old->record;
-    amended.has_root = true;
+    const bool gains_a_root = file.has_root && !std::exchange(amended.has_root, true);
+    const bool loses_readers = drop_lost_readers(wreck, amended);
+    if (gains_a_root) plan.say("record in the lease of {} that it has a root page", file.path);
+    if (loses_readers) plan.say("clear the readers of {} whose slots are lost", file.path);
+    if (!gains_a_root && !loses_readers) return;
     return plan.put(Stage::claims, amended, wreck.geometry().lease(index), old);
   } else {
     plan.say("write a new lease for {}", file.path);
