@@ -87,3 +87,30 @@ def test_a_dead_readers_lease_does_not_come_to_life(make_lab):
         host.start()
         assert lab.json("ls")["files"][0]["readers"] == []
         host.stop()
+
+
+def test_a_second_repair_sees_no_overlap_where_there_is_none(make_lab):
+    lab = make_lab(hosts=2, size="256M", stale_window="3s")
+    first, second = lab.hosts
+    second.kill()
+    with doomed(first.mount / "trimmed") as file:
+        os.pwrite(file, b"y" * (40 * MiB), 500 * MiB)
+        os.fsync(file)
+        fallocate(file, KEEP_SIZE | PUNCH_HOLE, 500 * MiB, 39 * MiB)
+        os.fsync(file)
+        first.kill()
+    slot = sector_of(lab, "slot", "h0")
+    overwrite(lab, 0, bytes(512))
+    repair(lab)
+    second.start()
+    with opened(second.mount / "other") as file, contextlib.suppress(OSError):
+        for block in range(215):
+            os.pwrite(file, b"z", block * MiB)
+    second.stop()
+    lab.check()
+    overwrite(lab, slot, bytes(512))
+    repair(lab)
+    second.start()
+    assert sorted(os.listdir(second.mount)) == ["other", "trimmed"]
+    with opened(second.mount / "trimmed") as file:
+        assert os.pread(file, 2, 539 * MiB - 1) == b"\0y"

@@ -169,6 +169,8 @@ class MapPlanner {
     const Records records = unapplied.records;
     const bool had_root = wreck_.catalog.at(file.id.index).has_root();
     CO_ASSIGN(auto root, co_await read_root(wreck_.reader, file.id, had_root, records));
+    // An earlier repair frees discarded blocks with no new tenure, so the records bring them back.
+    const bool are_discards_freed = !root.journal_is_ahead && root.page.discarded_blocks == 0;
     EntryCounts counts;
     bool root_changed = mend(file, root, {}, counts);
     size_t leaves_changed = 0;
@@ -182,6 +184,9 @@ class MapPlanner {
       if (root.page.leaf_groups[stretch] == 0) continue;
       CO_ASSIGN(auto leaves, co_await read_leaves(wreck_.reader, root, stretch, records));
       for (Leaf& leaf : leaves) {
+        if (are_discards_freed && leaf.journal_is_ahead) {
+          std::ranges::replace_if(leaf.page.entries, &MapEntry::is_discarded, MapEntry{});
+        }
         if (!mend(file, leaf, first_logical(leaf.index), counts)) continue;
         plan_.put(leaf);
         ++leaves_changed;
