@@ -114,3 +114,13 @@ def test_a_second_repair_sees_no_overlap_where_there_is_none(make_lab):
     assert sorted(os.listdir(second.mount)) == ["other", "trimmed"]
     with opened(second.mount / "trimmed") as file:
         assert os.pread(file, 2, 539 * MiB - 1) == b"\0y"
+
+
+def test_a_closed_root_directory_stays_closed(make_lab):
+    lab = make_lab(hosts=1, size="1G", stale_window="3s")
+    host = lab.hosts[0]
+    host.mount.chmod(0o700)
+    host.stop()
+    overwrite(lab, sector_of(lab, "inode", "0"), bytes(512))
+    assert "closed to all but root" in repair(lab).stdout
+    assert host.start().mount.stat().st_mode & 0o777 == 0o700

@@ -39,8 +39,10 @@ class NamePlanner {
   void restore_root() {
     FileFate& root = fates_.at(root_directory.index);
     if (root.inode && root.inode->linked && root.inode->kind == FileKind::directory) return;
-    plan_.say("make the root directory again, owned by root");
-    write_inode(root, {.kind = FileKind::directory, .linked = true, .ownership = {0755}});
+    plan_.say(
+        "make the root directory again, closed to all but root; give it its owner and mode after "
+        "the next mount");
+    write_inode(root, {.kind = FileKind::directory, .linked = true, .ownership = {0700}});
   }
 
   // A file that has lost its inode is a directory if others call it their parent.
