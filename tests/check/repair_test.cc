@@ -403,6 +403,21 @@ TEST(Repair, GivesAFileWithNoLeaseAndNoRootItsOwnRecords) {
   EXPECT_TRUE(scene.has_data(0, "/new.raw", 3));
 }
 
+TEST(Repair, GivesANewLeaseAHigherTenureThanAnyJournalHas) {
+  Scene scene;
+  for (uint32_t mebibyte : {5, 6, 7}) {
+    auto handle = must(scene.run(scene.volume(mebibyte % 2).open(scene.a)));
+    scene.write(*handle, mebibyte);
+    must(scene.run(handle->close()));
+  }
+  scene.unmount_all();
+  const Tenure written_in = scene.peek<RootPage>(scene.root_of(scene.a).copies[0]).applied_tenure;
+  scene.garble(scene.geometry().lease(scene.a.index));
+  scene.garble(scene.root_of(scene.a));
+  must(scene.repair());
+  EXPECT_GT(scene.peek<LeaseRecord>(scene.geometry().lease(scene.a.index)).tenure, written_in);
+}
+
 // The second run meets the journal again, over maps that already reflect it.
 TEST(Repair, SetsNothingAsideForHavingBeenCutOff) {
   Scene scene;

@@ -105,6 +105,16 @@ class MapPlanner {
     return result;
   }
 
+  // If a new lease were lost in its turn, old records with a higher tenure would pass for the
+  // latest.
+  void outrank_journals(FileFate& file) const {
+    for (const auto& [slot, journal] : wreck_.journals) {
+      const auto found = journal.highest_tenures.find(file.id.index);
+      if (found != journal.highest_tenures.end())
+        file.tenure = std::max(file.tenure, found->second);
+    }
+  }
+
   // By the intact region records, as their owners' journals leave them.
   Task<Status> find_free_blocks() {
     const Geometry& geometry = wreck_.geometry();
@@ -167,6 +177,8 @@ class MapPlanner {
   Task<Status> plan_file(FileFate& file) {
     CO_ASSIGN(const Unapplied unapplied, co_await records_for(file));
     const Records records = unapplied.records;
+    const Tenure tenure = file.tenure;  // of those records
+    outrank_journals(file);
     const bool had_root = wreck_.catalog.at(file.id.index).has_root();
     CO_ASSIGN(auto root, co_await read_root(wreck_.reader, file.id, had_root, records));
     // An earlier repair frees discarded blocks with no new tenure, so the records bring them back.
@@ -193,7 +205,7 @@ class MapPlanner {
       }
     }
     if (file.is_deleted) {
-      if (root.version != 0) plan_.put(emptied(root, file, records));
+      if (root.version != 0) plan_.put(emptied(root, file.id, tenure, records));
       co_return ok();
     }
     file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost ||
@@ -201,11 +213,11 @@ class MapPlanner {
     // An old leaf, such as an array may bring back, is given away only by the root's count.
     file.lost_data |= counts.live < root.page.live_blocks;
     if (root.journal_is_ahead) {  // or a second run would count the records twice
-      root.page.applied_tenure = file.tenure;
+      root.page.applied_tenure = tenure;
       root.page.applied_sequence = records.back().sequence + 1;
     }
     root_changed |= recount(root, counts);
-    root_changed |= name_last_writer(file, unapplied, root);
+    root_changed |= name_last_writer(file, unapplied, tenure, root);
     root_changed |= !had_root && root.version != 0;  // the lease is about to vouch for both copies
     if (root_changed) plan_.put(root);
     file.has_root = root_changed || root.version != 0;
@@ -216,16 +228,18 @@ class MapPlanner {
   }
 
   // If its lease and inode were lost one day, the page would claim blocks that others have by then.
-  static MapPage<RootPage> emptied(MapPage<RootPage> root, const FileFate& file, Records records) {
-    root.page = {.file = file.id,
-                 .applied_tenure = root.journal_is_ahead ? file.tenure : root.page.applied_tenure,
+  static MapPage<RootPage> emptied(MapPage<RootPage> root, FileId file, Tenure tenure,
+                                   Records records) {
+    root.page = {.file = file,
+                 .applied_tenure = root.journal_is_ahead ? tenure : root.page.applied_tenure,
                  .applied_sequence = root.journal_is_ahead ? records.back().sequence + 1
                                                            : root.page.applied_sequence};
     return root;
   }
 
   // To whoever still has the file open, a loss is a write, in the tenure of the new lease.
-  static bool name_last_writer(const FileFate& file, const Unapplied& unapplied, Root& root) {
+  static bool name_last_writer(const FileFate& file, const Unapplied& unapplied, Tenure tenure,
+                               Root& root) {
     if (file.lost_data) {
       root.page.last_writer = {};
       root.page.last_writers_tenure = file.tenure + 1;
@@ -233,7 +247,7 @@ class MapPlanner {
                  return entry.record.change == Change::touch;
                })) {
       root.page.last_writer = unapplied.writer;
-      root.page.last_writers_tenure = file.tenure;
+      root.page.last_writers_tenure = tenure;
     }
     return file.lost_data && (file.has_content || root.version != 0);
   }

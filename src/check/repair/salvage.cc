@@ -39,6 +39,19 @@ Task<Result<Ring>> read_ring(const Reader& reader, SlotIndex slot) {
   co_return ring;
 }
 
+std::map<FileIndex, Tenure> highest_tenures_in(const Ring& ring) {
+  std::map<FileIndex, Tenure> highest;
+  for (const auto& [life, pages] : ring.lives) {
+    for (const auto& [sequence, page] : pages) {
+      if (!page) continue;
+      for (const JournalRecord& record : page->records) {
+        highest[record.file] = std::max(highest[record.file], record.file_tenure);
+      }
+    }
+  }
+  return highest;
+}
+
 SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
                         std::optional<Sequence> tail) {
   const Pages& pages = ring.lives[host.number];
@@ -50,7 +63,7 @@ SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
   Sequence next = tail.value_or(durable_end);
   while (!tail && next.value > 0 && pages.contains({next.value - 1})) --next.value;
 
-  SalvagedJournal journal{host};
+  SalvagedJournal journal{.host = host, .highest_tenures = highest_tenures_in(ring)};
   for (auto found = pages.lower_bound(next); found != pages.end(); ++found) {
     const auto& [sequence, page] = *found;
     if (sequence != next && sequence > durable_end && next >= durable_end) break;

@@ -17,6 +17,7 @@ struct SalvagedJournal {
   bool was_replayed = false;
   std::map<std::pair<FileIndex, Tenure>, std::vector<SequencedRecord>> records;
   std::map<std::pair<RegionIndex, Tenure>, std::vector<JournalRecord>> bitmap_changes;
+  std::map<FileIndex, Tenure> highest_tenures;  // in the whole ring, whoever wrote them
 };
 
 // For a damaged slot, `host` is the latest incarnation that wrote to its ring. A slot that is
