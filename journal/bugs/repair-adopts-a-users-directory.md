@@ -15,4 +15,4 @@ directory.
 **Cost.** If the operator has opened `lost+found` to others, the next repair makes `lost+found+`.
 
 **Attacks.** By reading, an export's check for a file that was set aside knows the longer names too. A user who makes all 246 of them
-makes the repair refuse until one is removed, as files of those names did before.
+made the repair refuse: that is [fixed](no-room-for-lost-and-found.md).

@@ -124,3 +124,40 @@ def test_a_closed_root_directory_stays_closed(make_lab):
     overwrite(lab, sector_of(lab, "inode", "0"), bytes(512))
     assert "closed to all but root" in repair(lab).stdout
     assert host.start().mount.stat().st_mode & 0o777 == 0o700
+
+
+def lose_a_root_and_the_superblock(lab, path):
+    """No host can mount until the repair, so none can make room for it."""
+    for record in lab.json("inspect", lab.url, "root", path)["records"]:
+        overwrite(lab, record["sector"], bytes(4096))
+    overwrite(lab, 0, bytes(512))
+
+
+def test_a_full_file_table_does_not_block_a_repair(make_lab):
+    lab = make_lab(hosts=1, size="1G", stale_window="3s", format_options=["--max-files", "16"])
+    host = lab.hosts[0]
+    (host.mount / "image").write_text("data")
+    os.chown(host.mount / "image", 1234, 1234)
+    index = lab.json("ls")["files"][0]["number"]
+    with pytest.raises(OSError):
+        for number in range(16):
+            (host.mount / str(number)).touch()
+    host.stop()
+    lose_a_root_and_the_superblock(lab, "/image")
+    repair(lab)
+    (image,) = host.start().mount.glob("*image")
+    assert image.name == f"lost+found-{index}-image"
+    assert (image.stat().st_uid, image.stat().st_mode & 0o777) == (0, 0o600)
+
+
+def test_nor_do_files_that_have_the_names_of_its_directory(make_lab):
+    lab = make_lab(hosts=1, size="1G", stale_window="3s", format_options=["--max-files", "400"])
+    host = lab.hosts[0]
+    (host.mount / "image").write_text("data")
+    for suffix in ["+4", *("+" * count for count in range(246))]:
+        (host.mount / f"lost+found{suffix}").touch()
+    host.stop()
+    lose_a_root_and_the_superblock(lab, "/image")
+    repair(lab)
+    (image,) = host.start().mount.rglob("*image")
+    assert image.parent.name == "lost+found+5"

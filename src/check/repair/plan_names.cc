@@ -5,6 +5,8 @@
 namespace atsfs::check {
 namespace {
 
+constexpr int max_pluses = 3;
+
 // In any other directory a user could read what is set aside, or put another file in its place.
 bool is_roots_alone(const InodeRecord& inode) {
   return inode.kind == FileKind::directory && inode.ownership.user == 0 &&
@@ -20,7 +22,7 @@ class NamePlanner {
     restore_root();
     find_homeless();
     if (!homeless_.empty()) {
-      ASSIGN(const FileId shelter, find_or_make_shelter());
+      const FileId shelter = find_or_make_shelter();
       for (const auto& [index, reason] : homeless_) move_to(shelter, fates_.at(index), reason);
     }
     return rebuild_buckets();
@@ -98,19 +100,17 @@ class NamePlanner {
     }
   }
 
-  Result<FileId> find_or_make_shelter() {
+  // The root directory, if there is no index left. It may take this repair to delete a file.
+  FileId find_or_make_shelter() {
     std::string name(shelter_name);
-    for (; names_.contains({root_directory, name}); name += '+') {
+    for (int taken = 1; names_.contains({root_directory, name}); ++taken) {
       const FileFate& holder = fates_.at(names_.at({root_directory, name}));
       if (is_roots_alone(*holder.inode)) return holder.id;
-      if (name.size() == max_name_bytes)
-        return fail(Code::exists, "lost+found is not a directory that is closed to all but root");
+      name = taken <= max_pluses ? name + '+' : fmt::format("{}+{}", shelter_name, taken);
     }
     FileIndex index{1};
     while (fates_.contains(index) && !is_nothing_left_of(fates_.at(index))) ++index;
-    if (index.value >= geometry_.files) {
-      return fail(Code::no_space, "the file table has no room for lost+found; delete a file first");
-    }
+    if (index.value >= geometry_.files) return root_directory;
     const Found<LeaseRecord>& lease = wreck_.catalog.at(index).lease;
     const FileFate last = fates_.contains(index) ? fates_.at(index)
                                                  : FileFate{.id = wreck_.catalog.id_of(index),
@@ -132,14 +132,21 @@ class NamePlanner {
         InodeRecord{.kind = is_directory ? FileKind::directory : FileKind::regular,
                     .linked = true,
                     .ownership = {is_directory ? 0700u : 0600u}});
-    const std::string prefix = set_aside_prefix(file.id.index);
+    const bool is_sheltered = shelter != root_directory;
+    const std::string prefix =
+        (is_sheltered ? set_aside_prefix : unsheltered_prefix)(file.id.index);
     std::string name = inode.name.starts_with(prefix) ? inode.name
                        : inode.name.empty()           ? prefix + "unnamed"
                                                       : prefix + inode.name.substr(0, 200);
     for (int copy = 2; !names_.emplace(Name{shelter, name}, file.id.index).second; ++copy) {
       name = fmt::format("{}{}", prefix, copy);
     }
-    plan_.say("move {} to {}/{}: {}", file.path, fates_.at(shelter.index).path, name, reason);
+    if (is_sheltered) {
+      plan_.say("move {} to {}/{}: {}", file.path, fates_.at(shelter.index).path, name, reason);
+    } else {
+      plan_.say("move {} to /{}, and close it to all but root: {}", file.path, name, reason);
+      inode.ownership = {inode.kind == FileKind::directory ? 0700u : 0600u};
+    }
     inode.parent = shelter;
     inode.name = name;
     write_inode(file, inode);
