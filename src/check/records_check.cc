@@ -2,6 +2,7 @@
 
 #include "check/locks_check.h"
 #include "check/names_check.h"
+#include "check/reading/maps.h"
 #include "check/reading/registry.h"
 
 namespace atsfs::check {
@@ -74,6 +75,21 @@ void check_file(FileIndex index, const Catalog& catalog, const Geometry& geometr
   }
 }
 
+// The next file of such an index could not be replayed.
+Task<Status> check_unused_roots(const Reader& reader, const Catalog& catalog, Findings& findings) {
+  CO_ASSIGN(auto first, co_await find_spoilt_roots(reader, 0));
+  std::erase_if(first, [&](FileIndex index) { return catalog.at(index).may_exist(); });
+  if (first.empty()) co_return ok();
+  CO_ASSIGN(const auto second, co_await find_spoilt_roots(reader, 1));
+  for (FileIndex index : first) {
+    if (!second.contains(index)) continue;
+    const Sector address = root_address(reader.geometry(), index).copies[0];
+    findings.add({Problem::damaged_record, address.value, catalog.at(index).evidence()},
+                 "the unused root page at sector {} is damaged in both copies", address);
+  }
+  co_return ok();
+}
+
 }  // namespace
 
 Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
@@ -91,6 +107,7 @@ Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
   for (const auto& [address, bucket] : names.buckets) note_if_damaged(bucket, address, findings);
   CO_TRY(co_await scan_for_damage<EventRecord>(reader, all_events(geometry), findings));
   CO_TRY(co_await scan_for_damage<XattrRecord>(reader, all_xattrs(geometry), findings));
+  CO_TRY(co_await check_unused_roots(reader, catalog, findings));
 
   report.active_hosts = registry.active().size();
   report.files = report.directories = report.orphans = 0;

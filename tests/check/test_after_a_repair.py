@@ -161,3 +161,20 @@ def test_nor_do_files_that_have_the_names_of_its_directory(make_lab):
     repair(lab)
     (image,) = host.start().mount.rglob("*image")
     assert image.parent.name == "lost+found+5"
+
+
+def test_a_crash_on_a_repaired_volume_needs_no_repair(make_lab):
+    lab = make_lab(hosts=0, size="1G", stale_window="3s", format_options=["--max-files", "16"])
+    roots = sector_of(lab, "lease", "0") + 128  # docs/format.md
+    for copy in (0, 1):  # all but the root directory's
+        overwrite(lab, roots + (16 * copy + 1) * 8, noise(15 * 4096))
+    found = lab.atsfs("check", lab.url, check=False)
+    assert found.returncode != 0 and "unused root page" in found.stdout
+    repair(lab)
+    first, second = lab.add_host(), lab.add_host()
+    with doomed(first.mount / "new") as file:
+        os.pwrite(file, b"data", 0)
+        os.fsync(file)
+        first.kill()
+    lab.atsfs("evict", second.mount, "h0")
+    assert (second.mount / "new").read_text() == "data"

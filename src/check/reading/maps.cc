@@ -104,6 +104,21 @@ Task<Status> read_run(const Reader& reader, FileId file, std::span<Leaf> leaves)
   co_return ok();
 }
 
+Task<Status> add_spoilt_roots(const Reader& reader, int copy, FileIndex first, uint32_t count,
+                              std::set<FileIndex>& spoilt) {
+  const Geometry& geometry = reader.geometry();
+  Bytes bytes(count * page_bytes);
+  CO_TRY(co_await read_sectors(reader.device(), root_address(geometry, first).copies[copy], bytes));
+  for (uint32_t offset = 0; offset < count; ++offset) {
+    const FileIndex index{first.value + offset};
+    const auto page = std::span(bytes).subspan(offset * page_bytes, page_bytes);
+    if (is_all_zeros(page)) continue;
+    const auto root = decode<RootPage>(page, geometry, root_address(geometry, index).copies[0]);
+    if (failed_with(root, Code::damaged)) spoilt.insert(index);
+  }
+  co_return ok();
+}
+
 }  // namespace
 
 Task<Result<Root>> read_root(const Reader& reader, FileId file, bool must_exist, Records records) {
@@ -138,6 +153,21 @@ Task<Result<std::optional<RootPage>>> read_latest_root(const Reader& reader, Fil
   CO_TRY(co_await read_sectors(reader.device(), address.copies[0], first));
   CO_TRY(co_await read_sectors(reader.device(), address.copies[1], second));
   co_return latest_root({first, second}, reader.geometry(), index);
+}
+
+Task<Result<std::set<FileIndex>>> find_spoilt_roots(const Reader& reader, int copy) {
+  constexpr uint32_t pages_per_read = MiB / page_bytes;
+  const Geometry& geometry = reader.geometry();
+  std::set<FileIndex> spoilt;
+  IndexedWork work = [&](uint64_t run) {
+    const FileIndex first{uint32_t(run * pages_per_read)};
+    return add_spoilt_roots(reader, copy, first,
+                            std::min(pages_per_read, geometry.files - first.value), spoilt);
+  };
+  CO_TRY(
+      co_await for_each_index(reader.runtime(), divide_up(geometry.files, pages_per_read), work));
+  spoilt.erase(root_directory.index);  // it has the note of the settings
+  co_return spoilt;
 }
 
 Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const Root& root,

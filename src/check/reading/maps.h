@@ -2,6 +2,7 @@
 // records applied. Written apart from the code that does replay, so that each checks the other.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "check/reading/journals.h"
@@ -36,6 +37,9 @@ Task<Result<Root>> read_root(const Reader& reader, FileId file, bool must_exist,
 
 // Whatever intact root page the index has, also one that an earlier file has left.
 Task<Result<std::optional<RootPage>>> read_latest_root(const Reader& reader, FileIndex index);
+
+// The indexes, in use or not, at which that copy of the root page is neither blank nor intact.
+Task<Result<std::set<FileIndex>>> find_spoilt_roots(const Reader& reader, int copy);
 
 // The leaves that exist in one stretch.
 Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const Root& root,

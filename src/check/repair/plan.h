@@ -48,6 +48,12 @@ class Plan {
     for (Sector copy : leaf.address.copies) stages_[size_t(Stage::new_leaves)][copy] = bytes;
   }
 
+  // False if that copy of a page is to be written anyway.
+  bool blank(Sector copy) {
+    return !stages_[size_t(Stage::spare_copies)].contains(copy) &&
+           stages_[size_t(Stage::other_copies)].try_emplace(copy, page_bytes).second;
+  }
+
   std::vector<std::string> steps() const {
     std::vector<std::string> sorted = steps_;  // they are found in no fixed order
     std::ranges::sort(sorted);

@@ -93,6 +93,20 @@ void plan_free_files(const Wreck& wreck, const Fates& fates, Plan& plan) {
   }
 }
 
+// Even one bad copy, since the first write of the next file may be torn in the other.
+Task<Status> clear_unused_roots(const Wreck& wreck, const Fates& fates, Plan& plan) {
+  size_t cleared = 0;
+  for (int copy = 0; copy < 2; ++copy) {
+    CO_ASSIGN(const auto spoilt, co_await find_spoilt_roots(wreck.reader, copy));
+    for (FileIndex index : spoilt) {
+      if (fates.contains(index) && !fates.at(index).is_deleted) continue;
+      cleared += plan.blank(root_address(wreck.geometry(), index).copies[copy]);
+    }
+  }
+  if (cleared > 0) plan.say("clear {} damaged root pages that no file uses", cleared);
+  co_return ok();
+}
+
 template <typename R>
 Task<Status> clear_damaged(const Wreck& wreck, Extent table, Plan& plan) {
   size_t cleared = 0;
@@ -162,6 +176,7 @@ Task<Status> plan_claims(const Wreck& wreck, const Fates& fates, const BlockSet&
   const Geometry& geometry = wreck.geometry();
   for (const auto& [index, file] : fates) plan_lease(wreck, file, plan);
   plan_free_files(wreck, fates, plan);
+  CO_TRY(co_await clear_unused_roots(wreck, fates, plan));
   CO_TRY(co_await clear_damaged<EventRecord>(wreck, all_events(geometry), plan));
   CO_TRY(co_await clear_damaged<XattrRecord>(wreck, all_xattrs(geometry), plan));
   CO_TRY(co_await plan_regions(wreck, used, plan));

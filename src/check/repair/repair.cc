@@ -215,6 +215,7 @@ Task<Status> require_own_superblock(const Reader& reader, const RepairOptions& o
 
 // What a newer atsfs wrote looks like damage to the planners.
 Task<Status> require_understood(const Reader& reader, Sector address, const Bytes& replacement) {
+  if (is_all_zeros(replacement)) co_return ok();  // only for what is known to be damage
   Bytes found(replacement.size());
   CO_TRY(co_await read_sectors(reader.device(), address, found));
   const Envelope envelope = *open_envelope(replacement);
