@@ -7,15 +7,26 @@ namespace atsfs {
 namespace {
 
 constexpr size_t parallel_records = 32;
+constexpr int max_attempts = 4;
 
-// Format left zeros here. Anything else is an earlier grower's record, perhaps already in use.
+// Format left zeros here. An intact record is an earlier grower's, perhaps already in use. Anything
+// else is damage, which no check looks for beyond the end of the volume.
 Task<Status> add_region(HostSession& session, RegionIndex index) {
   const Sector address = session.geometry().region(index);
-  const SectorBytes blank{};
-  SectorBytes bytes;
+  SectorBytes found{}, bytes;
   encode(RegionRecord{}, session.geometry(), address, {1, session.self()}, bytes);
-  CO_TRY(co_await session.compare_and_write(address, blank, bytes, Lane::background));
-  co_return ok();
+  for (int attempt = 0; attempt < max_attempts; ++attempt) {
+    CO_ASSIGN(const bool won,
+              co_await session.compare_and_write(address, found, bytes, Lane::background));
+    if (won) co_return ok();
+    CO_TRY(co_await session.read(address, found, Lane::background));
+    if (!failed_with(decode<RegionRecord>(found, session.geometry(), address), Code::damaged))
+      co_return ok();
+    Claim<Superblock> superblock(session, superblock_address);
+    CO_TRY(co_await superblock.load());
+    if (superblock->shape.regions > index.value) co_return ok();  // it may have been in use
+  }
+  co_return fail(Code::io, "sector {} reads differently each time; check the paths", address);
 }
 
 Task<Status> raise_regions(HostSession& session, Sector address, uint32_t regions) {

@@ -178,3 +178,15 @@ def test_a_crash_on_a_repaired_volume_needs_no_repair(make_lab):
         first.kill()
     lab.atsfs("evict", second.mount, "h0")
     assert (second.mount / "new").read_text() == "data"
+
+
+def test_a_repaired_volume_can_grow(make_lab):
+    lab = make_lab(hosts=0, size="1G", stale_window="3s")
+    overwrite(lab, sector_of(lab, "region", "0"), noise(MiB // 2))
+    repair(lab)
+    host = lab.add_host()
+    lab.san.grow("2G")
+    lab.atsfs("grow", host.mount)
+    with opened(host.mount / "image") as file:
+        os.posix_fallocate(file, 0, 1400 * MiB)
+    lab.check()
