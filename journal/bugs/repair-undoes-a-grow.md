@@ -10,7 +10,7 @@ nor the verdict on draining.
 
 **Fix.** It refuses if either of those, in sector 0 or in the copy, is not what it first read.
 
-**Test.** `test_a_stalled_repair_does_not_undo_a_grow`. Without the fix the repair goes on. The verdict has no test.
+**Test.** `Repair.UndoesNoChangeOfTheSuperblockSinceItBegan`. Without the fix the repair goes on. The first case was also run again with real processes.
 
 **Cost.** Such a repair must be run again.
 

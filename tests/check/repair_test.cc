@@ -533,6 +533,33 @@ TEST(Repair, WritesNothingUnlessApproved) {
   EXPECT_TRUE(before == after);
 }
 
+// As by a host that has left before a slow repair looks for hosts.
+TEST(Repair, UndoesNoChangeOfTheSuperblockSinceItBegan) {
+  using Edit = void (*)(Superblock&);
+  const Edit grow = [](Superblock& block) { ++block.shape.regions; };
+  const Edit withdraw_the_verdict = [](Superblock& block) { block.drains_on = 0; };
+  for (Edit change : {grow, withdraw_the_verdict}) {
+    Scene scene;
+    scene.unmount_all();
+    const std::array both{superblock_copy_address, superblock_address};
+    for (Sector address : both) {
+      scene.edit<Superblock>(address, [](Superblock& block) { block.drains_on = 7; });
+    }
+    scene.garble(scene.geometry().inode(scene.a.index));
+    Device& device = scene.open_device("repair");
+    TaskGroup repair(scene.world());
+    repair.spawn(scene.start_repair(device, {}, true));
+    ASSERT_TRUE(scene.world().run_until([&] { return !scene.plan.empty(); }, 1min));
+    for (Sector address : both) scene.edit<Superblock>(address, change);
+    SectorBytes changed, after;
+    scene.array().peek(superblock_address, changed);
+    EXPECT_TRUE(failed_with(scene.run(repair.join()), Code::busy));
+    scene.array().peek(superblock_address, after);
+    EXPECT_TRUE(after == changed);
+    scene.close_device(device);
+  }
+}
+
 TEST(Repair, RefusesAVolumeInUse) {
   Scene scene;
   scene.garble(scene.geometry().inode(scene.a.index));

@@ -3,13 +3,11 @@
 import contextlib
 import fcntl
 import os
-import subprocess
 
 import pytest
 from test_repair_evidence import overwrite
 
 from mounted import KEEP_SIZE, PUNCH_HOLE, QEMU_FORBIDS_WRITERS, MiB, doomed, fallocate, opened, set_lock
-from processes import program, wait_until
 
 
 def sector_of(lab, *what):
@@ -22,31 +20,6 @@ def noise(size):
 
 def repair(lab):
     return lab.atsfs("check", lab.url, "--repair", "--yes")
-
-
-def test_a_stalled_repair_does_not_undo_a_grow(make_lab):
-    lab = make_lab(hosts=1, size="256M", stale_window="3s")
-    host = lab.hosts[0]
-    overwrite(lab, sector_of(lab, "events", "h0"), noise(512))
-    # It reads the unused end of the region table after the superblock, and before it looks for hosts.
-    stall = lab.san.fault("stall", op="read", sectors=f"{sector_of(lab, 'region', '0') + 1000}+1", count=1)
-    with subprocess.Popen([program("atsfs"), "check", lab.url, "--repair", "--yes"],
-                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as stalled:
-        try:
-            wait_until(lab.san.held, "the repair to be held")
-            lab.san.grow("512M")
-            lab.atsfs("grow", host.mount)
-            with opened(host.mount / "image") as file:
-                for block in range(300):
-                    os.pwrite(file, b"data", block * MiB)
-                os.fsync(file)
-            host.stop()
-        finally:
-            lab.san.clear(stall)
-        assert "has changed during the repair" in stalled.communicate()[0]
-    repair(lab)
-    with opened(host.start().mount / "image") as file:
-        assert all(os.pread(file, 4, block * MiB) == b"data" for block in range(300))
 
 
 @pytest.mark.parametrize("journals_too", [False, True])
