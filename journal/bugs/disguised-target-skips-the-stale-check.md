@@ -13,4 +13,4 @@ Broken: that a guest whose memory is older than its disk never writes to it. Fix
 **Cost.** A look at the caller's command line for each open of a file whose lease lists a host, and one more read of the lease at a stranger's first lock of byte 100. Likewise a look for each seek to the end of such a file.
 
 **Attacks.** A target with a passed descriptor or another executable was started before its source's host was fenced or stopped, and a peer then wrote.
-In all twelve cases, with locks and without, that write stayed. None yet on the check at a seek.
+In all twelve cases, with locks and without, that write stayed. The check at a seek was read, and the tests of live migration and of libvirt pass with it. No new disguise was tried.

@@ -17,4 +17,4 @@ the command succeeds. The rightful case is `test_but_one_that_another_eviction_a
 **Cost.** Two reads, if the slot has been taken again.
 
 **Attacks.** Twelve evictions began 0 to 66 ms after a next daemon was started. Each succeeded, and a peer could then write the image.
-No new way was found. None yet on the use of the event.
+No new way was found. The use of the event was read and its tests were run, and nothing was found.

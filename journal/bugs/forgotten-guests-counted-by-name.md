@@ -14,4 +14,4 @@ A QEMU of which both the executable and the process are renamed is no QEMU to an
 
 **Cost.** A thread and a child for each process of the census that still lives, at each start until the next boot.
 
-**Attacks.** None yet.
+**Attacks.** A start that took a census needed 0.14 s. Any user's process that takes QEMU's name counts, and so does a QEMU of another volume. No guest was missed, but no new disguise was tried.

@@ -16,5 +16,8 @@ Still open: the segment is removed too, the daemon starts in a new IPC namespace
 
 **Cost.** Availability: after an older copy or a removal, any older QEMU on that machine keeps the host listed, until it ends or `--forget-lost-guests` is run.
 
-**Attacks.** None yet on the empty directory. After an older copy, only its process's name shows a forgotten guest. One with `-name vm,process=web1` was migrated, and overwrote a newer disk.
+**Attacks.** A stop and a start, and a restart from the version before, were not taken for a removal. With a stranger's segment under the key, the daemon mounted and restarted as usual. But a user who
+makes that segment before a boot's first mount, and keeps a process with QEMU's name, keeps the host listed: a rightful target was refused.
+
+After an older copy, only its process's name shows a forgotten guest. One with `-name vm,process=web1` was migrated, and overwrote a newer disk.
 And a process named `qemu-pr-helper` kept the host listed although no guest lived, so a rightful target was refused, which started before this fix. Both are [fixed](forgotten-guests-counted-by-name.md).

@@ -22,6 +22,10 @@ resumes rest.
 
 **Cost.** A refused write waits for the file's other requests. The next growth costs a flush and a write of the lease.
 
-**Attacks.** None yet on this fix. Under the earlier one, the append landed once after a kill, a restart and a hold, and not at all after an eviction or a stop. But a tester broke that fix.
+**Attacks.** Writers appended through the mount and a file export, plainly and asynchronously, while the journal was refused again and again and the daemon was killed or restarted. No answered append was
+lost or doubled, no size fell, and no refused one of up to 4 KiB landed. A write into growth that is not yet recorded waits for that record, so it cannot be cut off. But a refused asynchronous append of 2 MiB can
+leave a MiB of zeros and its second half, as it could before; see [the review](../reviews/changed-tests-witness-and-appends.md).
+
+Under the earlier fix, the append landed once after a kill, a restart and a hold, and not at all after an eviction or a stop. But a tester broke that fix.
 Made again, the append undid a later fsynced write through a file export, in 18 tries of 34. It could not be killed; an `rm` of its file then held up the whole directory on
 that host; and a QEMU whose serial log it was stopped answering. After `unexport --force` it got ENOSPC and landed.

@@ -15,4 +15,5 @@ can be renamed under any guest, as on every filesystem. The target of another fi
 
 **Cost.** Availability: a host's word is by one bit in 32, so while it has stopped guests, other files that it was writing when it was fenced can be refused too. `--forget-lost-guests` ends that.
 
-**Attacks.** None yet.
+**Attacks.** Plain files that a host had open as it was stopped or fenced were removed at once, and an image a second after its stopped guest was killed. But a peer's `rm` takes the lease before it is refused,
+so the suspended guest can no longer be resumed. An `rm` on the guest's own host does no such harm.

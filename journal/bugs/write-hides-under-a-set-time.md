@@ -28,4 +28,4 @@ crash between those two leaves ctime as it was. A ctime may be a nanosecond late
 3 to 5 s, and not 2 s. Each notice costs every host two reads for one in 32 of the files that it writes.
 
 **Attacks.** The other way was tried: a set time must not move without a write. It stayed through `cp -a`, `rsync -a`, `tar
-x` and `install -p`, and through a later stat, seek, read, fsync, lock, chmod, setxattr or empty write. None yet on the notice.
+x` and `install -p`, and through a later stat, seek, read, fsync, lock, chmod, setxattr or empty write. With the notice, a peer's `touch` of a running guest's image took 3.8 s. One on the guest's own host, a `chmod`, a `cp -p` of that image and a `touch` of the copy took no more than 0.03 s.
