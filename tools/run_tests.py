@@ -29,17 +29,18 @@ def pytest(marks, workers=0):
 
 
 def count(report):
-    passed, failed, skipped, known = 0, 0, 0, 0
+    """The names of the tests that failed, and how many passed, were skipped, and failed as expected."""
+    failed, passed, skipped, known = [], 0, 0, 0
     for case in ElementTree.parse(report).iter("testcase"):
         if case.find("failure") is not None or case.find("error") is not None:
-            failed += 1
+            failed.append(case.get("name"))
         elif case.find("skipped[@type='pytest.xfail']") is not None:
             known += 1
         elif case.find("skipped") is not None:
             skipped += 1
         else:
             passed += 1
-    return passed, failed, skipped, known
+    return failed, passed, skipped, known
 
 
 def run_stage(name, command, output=None):
@@ -49,9 +50,11 @@ def run_stage(name, command, output=None):
     with tempfile.TemporaryDirectory() as directory:
         report = os.path.join(directory, "report.xml")
         code = subprocess.run([*command, report], cwd=ROOT, stdout=output, stderr=output).returncode
-        passed, failed, skipped, known = count(report) if os.path.exists(report) else (0, 0, 0, 0)
+        failed, *counts = count(report) if os.path.exists(report) else ([], 0, 0, 0)
     print(f"== {name}: {time.monotonic() - started:.0f} s", file=output, flush=True)
-    return passed, failed or int(code != 0), skipped, known
+    if code != 0 and not failed:
+        failed = [f"exit code {code}"]
+    return [f"{name}: {test}" for test in failed], *counts
 
 
 def run_stages():
@@ -72,8 +75,11 @@ def run_stages():
 def main():
     if len(sys.argv) > 1:
         return subprocess.run(PYTEST + sys.argv[1:], cwd=ROOT).returncode
-    passed, failed, skipped, known = map(sum, zip(*run_stages()))
-    print(f"{passed} passed, {failed} failed, {skipped} skipped, {known} xfailed (the README's known issues)")
+    failures, *counts = zip(*run_stages())
+    failed, (passed, skipped, known) = sum(failures, []), map(sum, counts)
+    for test in failed:  # again, since an early stage is far above
+        print("failed in", test)
+    print(f"{passed} passed, {len(failed)} failed, {skipped} skipped, {known} xfailed (the README's known issues)")
     return 1 if failed else 0
 
 
