@@ -92,7 +92,7 @@ def make_image(directory):
 
 
 def emulator_of(root):
-    """Debian 13's own QEMU. With several processors, 7.2 crashes a kernel that patches its code."""
+    """Debian 13's own QEMU. Give it one processor: see journal/bugs/emulated-host-does-not-boot.md."""
     libraries = root / "usr/lib/x86_64-linux-gnu"
     return ["env", f"QEMU_MODULE_DIR={libraries}/qemu", libraries / "ld-linux-x86-64.so.2", "--library-path",
             libraries, root / "usr/bin/qemu-system-x86_64", "-L", root / "usr/share/seabios",
@@ -119,7 +119,7 @@ class DebianHost:
         with open(here / "console", "ab") as console:
             self.process = subprocess.Popen(
                 [*self.site.inside, *emulator_of(root), "-nodefaults", "-no-user-config",
-                 "-display", "none", "-accel", "tcg,thread=multi", "-smp", "3", "-m", "3G",
+                 "-display", "none", "-accel", "tcg", "-smp", "1", "-m", "3G",
                  "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt,-svm", "-serial", "stdio",
                  "-uuid", f"a75f5000-0000-4000-8000-00000000000{number}",
                  "-qmp", f"unix:{here}/monitor,server=on,wait=off", "-device", "virtio-rng-pci",
