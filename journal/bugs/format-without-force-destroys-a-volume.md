@@ -20,3 +20,5 @@ and `test_a_wiped_volume_of_two_files_and_odd_journals_is_not_formatted`, and `t
 
 **Attacks.** The first case was run again, and is gone. Both variants of the test fail with the programs of c8361e0.
 All of 60 wiped volumes with two files and random journals were refused. The programs of 6366beb mount a volume whose room is rounded.
+On a LUN of 200 TiB with 2 ms to a command, the full search made a format take 42 s instead of 2.4 s, for 467,000 reads; a thick one needs half as many again. It shows no progress.
+On an empty thin LUN it costs 137 commands.

@@ -24,4 +24,5 @@ time for each host. That has not been built.
 
 **Cost.** Some milliseconds to read a page that has this volume's number and a bad checksum.
 
-**Attacks.** None yet.
+**Attacks.** A host wrote and discarded with fsync while its journal's writes were torn, spoilt or had a bit flipped, and was killed. Nothing acknowledged was lost in 12 runs,
+by takeover or by repair, nor under AddressSanitizer. By reading, no stale page can pass: the sequence and the author are under the 64-bit checksum, and are compared after the mending.

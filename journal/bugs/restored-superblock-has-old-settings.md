@@ -22,4 +22,6 @@ that again. A change by an older program is noted only at the next by this one.
 more reads, and a change of settings a few commands. After such a restore no daemon can start or restart until the repair.
 
 **Attacks.** A repair by a restored sector 0 kept the data. By reading, its first writes already have the new settings, so an interruption brings no verdict back.
-None yet on the note.
+Garbage in the note, a change that was killed at each step, a reformat, a grow and an older program's changes kept no host out. An unreadable note does not stop a mount. Four faults
+were found in 2fd0883d. `check` took the note for a damaged root page of `/` and warned after every `upgrade`, and a repair erased it. After a restore with the same settings, the next change
+could keep every host out. A `grow` after a restore hid it. And with sector 0 damaged, a note that an older program had left behind outranked the sound copy.

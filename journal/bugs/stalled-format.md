@@ -36,4 +36,5 @@ in use, and after a format that was cut off, one for timed fencing waits for 15 
 kinds of fencing, and from timed fencing to reservations.
 With the mark, formats outlasted a stall of 90 s, an outage, a pause and lost replies. Of 16 races of three formats, 13 made a consistent volume, and in the rest all failed.
 **The wait for an earlier format follows the look for hosts:** where a killed format had left its mark in a whole volume, the next destroyed that under a host that mounted in the wait.
-None yet on a trial's looks.
+With a trial's looks, `qualify` passed after each of 15 stalls of 9 s at different steps, and took no longer than before. A write that the fabric holds until the
+forced format has ended, as in the first test, is not kept out by this fix.

@@ -21,4 +21,5 @@ the mount's command line only.
 
 **Attacks.** On a clone of a frozen host with writes in its kernel, `status` gave its answer and the mount was then
 refused. A takeover during such a command was not tried.
-None yet on commands that write.
+On a mounted multipath host, `evict`, `grow` and `upgrade` work by the mount point as before. After a crash, `evict` and `check --repair` work on the device if the host had the machine's name.
+If its name is only in a volume's own settings, they are refused until they get that file as `--config`, or `--this-host`. `qualify` and a plain `format` left the dead host's keys alone.
