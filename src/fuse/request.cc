@@ -144,11 +144,14 @@ Task<Status> Request::assign_to_caller(Opening& opening, Program program, int fl
   const bool is_reopened = filesystem.files.is_known_to(caller, opening.handle->id());
   const bool may_be_a_target = is_incoming || (program == Program::unknown && is_guests_disk);
   const bool is_for_writing = (flags & O_ACCMODE) == O_RDWR;
-  Status assigned = filesystem.files.assign(opening, caller, program, user(), is_guests_disk);
-  if (assigned && may_be_a_target && !is_reopened) {
+  // Before it becomes known, or the next daemon would take this very open for a reopening.
+  Status assigned;
+  if (may_be_a_target && !is_reopened) {
     const bool is_held = opening.handle->is_held_for(Access::exclusive);
     assigned = co_await opening.handle->check_source(is_for_writing, is_held);
   }
+  if (assigned)
+    assigned = filesystem.files.assign(opening, caller, program, user(), is_guests_disk);
   if (assigned && is_for_writing) assigned = check_may_write(opening.handle->token());
   if (assigned) assigned = co_await lock_for_guest(opening, is_for_writing);
   if (assigned && is_guests_disk)
