@@ -134,6 +134,7 @@ Task<> ImageDisk::restore() {
 
 Task<> ImageDisk::connect(Process guest) {
   const bool is_new = guest != record_.guest;
+  lacks_its_arrival_ = is_new;
   if (is_new) {
     record_.guest = guest;
     record_.token.reset();
@@ -149,6 +150,7 @@ Task<> ImageDisk::connect(Process guest) {
   if (is_new) {
     record_.arrival = notes_.arrival(hold_ ? hold_->handle().token() : Token{});
     record_.arrival.has_stranded_guests = !hold_ || hold_->handle().has_stranded_guests();
+    lacks_its_arrival_ = false;
   }
   if (hold_ && hold_->handle().may_await_a_guest_of_another_history())
     record_.arrival.may_be_of_another_history = true;
@@ -197,7 +199,7 @@ void ImageDisk::look_around() {
     if (record_.is_holding()) {
       die({Code::fenced, "this host was fenced: " + hold_->volume().why_fenced()});
     }
-  } else if (std::exchange(record_.size, size()) != size()) {
+  } else if (!lacks_its_arrival_ && std::exchange(record_.size, size()) != size()) {
     save();
   }
 }

@@ -93,6 +93,7 @@ class ImageDisk final : public Disk {
   const fuse::GuestFiles& unexported_;
   fuse::GuestFiles& forced_off_;
   ExportRecord record_;
+  bool lacks_its_arrival_ = false;  // if saved now, a new guest would be judged by the last one's
   ImageNotes notes_;
   std::unique_ptr<ImageHold> hold_;
   ImageQueue queue_;

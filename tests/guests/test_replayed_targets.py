@@ -28,3 +28,27 @@ def test_a_restart_does_not_admit_a_target_that_waits_to_be_refused(cast):
     target = cast.target(blockdev(there))
     restart.join()
     assert target.status() == "ended"
+
+
+def test_a_restart_as_a_guest_connects_does_not_let_it_outlast_a_later_one(cast):
+    """The export learns a new size while it reads the image's notes."""
+    lab = cast.lab()
+    host, peer = lab.hosts
+    here, there = images(lab)
+    lab.atsfs("export", there, "--socket", peer.directory / "socket")
+    os.truncate(here, 2048 * MiB)
+    source = writing(cast.qemu(blockdev(here)))
+    records = lab.json("inspect", lab.url, "xattrs", "/disk")["records"]
+    stall = lab.san.fault("stall", peer.name, op="read", sectors=f"{records[0]['sector']}+{len(records)}")
+    target = cast.program(peer.directory, imports="front_end")
+    target.begin("disk = FrontEnd('socket', rings=0)")
+    lab.san.wait_until_held()
+    time.sleep(1)  # an export looks at its size four times a second
+    peer.kill_daemon()
+    lab.san.clear(stall)
+    peer.start()
+    assert target.answer() is None
+    source.quit()
+    writing(cast.qemu(blockdev(here)), "B", 0).quit()
+    target.do("disk.kicks = [os.eventfd(0)]; disk.connect()")
+    assert not target.ask("disk.writes(b'C')") and peek(here) == b"B"
