@@ -28,7 +28,8 @@ Task<Result<Ownership>> new_ownership(Request request, Volume& volume, FileId di
 }
 
 // What an earlier daemon has made for this request, if anything.
-Task<Result<std::optional<Attributes>>> find_made(Request request, Volume& volume) {
+Task<Result<std::optional<Attributes>>> find_made(Request request, Volume& volume, FileId directory,
+                                                  std::string name) {
   const Result<bool> is_done = co_await volume.was_committed(request.note.commit);
   if (is_done == false) {
     CO_TRY(request.require_same_lineage(volume));
@@ -38,12 +39,14 @@ Task<Result<std::optional<Attributes>>> find_made(Request request, Volume& volum
   // Nobody else can have given it its first name.
   if (!made || !made->linked) CO_TRY(is_done);
   CO_TRY(made);
+  co_await volume.finish_name_change(directory, std::move(name));
   co_return *made;
 }
 
 Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId directory,
                                      std::string name, mode_t mode) {
-  CO_ASSIGN(const std::optional<Attributes> made, co_await find_made(request, volume));
+  CO_ASSIGN(const std::optional<Attributes> made,
+            co_await find_made(request, volume, directory, name));
   if (made) {
     CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume.open(made->id));
     co_return OpenedFile{*made, std::move(handle)};
@@ -116,7 +119,8 @@ Task<Status> make_node(Request request, fuse_ino_t parent, std::string name, mod
 
 Task<Status> make_directory(Request request, fuse_ino_t parent, std::string name, mode_t mode) {
   auto volume = co_await request.volume();
-  CO_ASSIGN(const std::optional<Attributes> earlier, co_await find_made(request, *volume));
+  CO_ASSIGN(const std::optional<Attributes> earlier,
+            co_await find_made(request, *volume, file_id(parent), name));
   if (earlier) co_return request.reply_entry(*earlier);
   CO_ASSIGN(Ownership ownership,
             co_await new_ownership(request, *volume, file_id(parent), mode, FileKind::directory));
@@ -129,7 +133,8 @@ Task<Status> make_directory(Request request, fuse_ino_t parent, std::string name
 Task<Status> link(Request request, fuse_ino_t node, fuse_ino_t parent, std::string name) {
   const FileId file = request.filesystem.nodes.file_of(node);
   auto present = co_await request.volume();
-  CO_ASSIGN(const std::optional<Attributes> linked, co_await find_made(request, *present));
+  CO_ASSIGN(const std::optional<Attributes> linked,
+            co_await find_made(request, *present, file_id(parent), name));
   Opening* opening = request.filesystem.files.find_unnamed(file);
   auto note_its_name = [&] {
     opening->marks.unnamed = false;
@@ -152,6 +157,7 @@ Task<Status> link(Request request, fuse_ino_t node, fuse_ino_t parent, std::stri
 Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (is_done) co_await volume->finish_name_change(file_id(parent), name);
   if (!is_done)
     CO_TRY(co_await volume->unlink(file_id(parent), name, &request.note.commit, request.caller()));
   co_return request.reply_done();
@@ -160,6 +166,7 @@ Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
 Task<Status> remove_directory(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
+  if (is_done) co_await volume->finish_name_change(file_id(parent), name);
   if (!is_done)
     CO_TRY(co_await volume->remove_directory(file_id(parent), name, &request.note.commit,
                                              request.caller()));
@@ -172,7 +179,11 @@ Task<Status> rename(Request request, fuse_ino_t from_parent, std::string from_na
   RenameMode mode = flags ? RenameMode::no_replace : RenameMode::replace;
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
-  if (is_done) co_return request.reply_done();
+  if (is_done) {
+    co_await volume->finish_name_change(file_id(to_parent), to_name);
+    co_await volume->finish_name_change(file_id(from_parent), from_name);
+    co_return request.reply_done();
+  }
   CO_TRY(co_await volume->rename(file_id(from_parent), from_name, file_id(to_parent), to_name, mode,
                                  &request.note.commit, request.caller()));
   co_return request.reply_done();

@@ -161,4 +161,9 @@ Task<Status> Directories::settle(FileId directory, std::string name) {
   return locks_.settle(index_.name_of(directory, name), NameLocks::For::background);
 }
 
+Task<> Directories::finish_change(FileId directory, std::string name) {
+  const Result<Gate::Entry> running = begin_change();
+  if (running) co_await changes_.finish(directory, std::move(name));
+}
+
 }  // namespace atsfs

@@ -26,6 +26,7 @@ class Directories {
 
   // Finishes what a dead host left half done to this name.
   Task<Status> settle(FileId directory, std::string name);
+  Task<> finish_change(FileId directory, std::string name);
 
   // Refuses further changes, and waits for those that are running: they rely on their leases.
   Task<Status> close();

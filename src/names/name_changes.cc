@@ -72,6 +72,13 @@ Task<Status> NameChanges::remove(FileId directory, std::string name, FileKind ki
   co_return co_await repeat(try_once);
 }
 
+// As in repeat(), the commit stands even if this fails.
+Task<> NameChanges::finish(FileId directory, std::string name) {
+  (void)co_await locks_.settle(index_.name_of(directory, name), NameLocks::For::request);
+  co_await note_change(directory);
+  (void)co_await context_.tidy_queue.announced();
+}
+
 NameChanges::Outcome NameChanges::try_rename(Attempt& attempt, FileId from_directory,
                                              std::string from_name, Move move) {
   CO_ASSIGN(Named source, co_await index_.lookup(from_directory, from_name));

@@ -40,6 +40,8 @@ class NameChanges {
   Task<Status> rename(FileId from_directory, std::string from_name, Move move);
   Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note,
                       Caller caller);
+  // What follows the commit, for a name that an earlier daemon has changed.
+  Task<> finish(FileId directory, std::string name);
 
  private:
   struct Attempt {

@@ -395,6 +395,10 @@ Task<Result<bool>> Volume::was_committed(const CommitNote& note) {
   return atsfs::was_committed(parts_->session, note);
 }
 
+Task<> Volume::finish_name_change(FileId directory, std::string name) {
+  return parts_->directories.finish_change(directory, std::move(name));
+}
+
 Task<Status> Volume::cancel_handoff(FileId file, std::string host) {
   CO_TRY(co_await read_file(parts_->session, file));
   CO_TRY(co_await parts_->registry.refresh());

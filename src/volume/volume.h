@@ -169,6 +169,8 @@ class Volume {
 
   // Of a change that an earlier incarnation was given `note` for. See names/commits.h.
   Task<Result<bool>> was_committed(const CommitNote& note);
+  // For each name of such a change that was, before it is answered.
+  Task<> finish_name_change(FileId directory, std::string name);
 
   // Keeps the image for `host` for a minute after its next release. An empty name cancels that.
   Task<Status> handoff(FileId file, std::string host, HandoffMode mode);
