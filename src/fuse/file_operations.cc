@@ -62,7 +62,7 @@ Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
   opening.marks.flushed = true;
   request.filesystem.files.keep(opening);
   Status published = co_await publish(opening);
-  CO_TRY(co_await drop_locks(opening, {info.lock_owner}));
+  CO_TRY(co_await drop_locks(opening, {info.lock_owner}, request.note.inheritances > 0));
   CO_TRY(published);
   co_return request.reply_done();
 }

@@ -134,8 +134,26 @@ Task<Status> change_table(Opening& opening, Change change) {
                  settled.error().message);
 }
 
+// The next daemon adopts only the locks in the table, and no unlock would end a turn that had
+// outlasted those. If this fails, FileLocks tries again before it lets other hosts have the lock.
+Task<> end_turn_before_unlock(OpenFile& file, LockOwner owner, ByteRange range) {
+  const auto writer = std::ranges::find_if(file.openings, [](const Opening& it) {
+    return !it.closing && !it.handle->is_suspended() && it.handle->takes_turns() &&
+           it.handle->token().has_changed;
+  });
+  if (writer == file.openings.end()) co_return;
+  const Incarnation life = writer->volume->incarnation();
+  ByteLocks after = *file.locks;
+  after.unlock(owner, range);
+  if (after.holdings_of(life) == file.locks->holdings_of(life)) co_return;
+  (void)co_await writer->handle->image().end_turn();
+}
+
 Task<Status> unlock(Opening& opening, LockOwner owner, ByteRange range) {
   auto permit = co_await opening.file.lock_changes.acquire();
+  const std::shared_ptr<Volume> volume = opening.volume;
+  co_await volume->wait_for_end_of_adoption(opening.handle->id());
+  co_await end_turn_before_unlock(opening.file, owner, range);
   co_return co_await change_table(opening, [=](ByteLocks& locks) { locks.unlock(owner, range); });
 }
 
@@ -498,8 +516,9 @@ Task<> lock_backing_files(OpenFiles& files, Opening& changing) {
   }
 }
 
-Task<Status> drop_locks(Opening& opening, LockOwner owner) {
-  if (!opening.file.locks->holds_any(owner)) co_return ok();
+Task<Status> drop_locks(Opening& opening, LockOwner owner, bool is_inherited) {
+  // An earlier daemon may have dropped them, and not yet their lease.
+  if (!is_inherited && !opening.file.locks->holds_any(owner)) co_return ok();
   co_return co_await unlock(opening, owner, every_byte);
 }
 

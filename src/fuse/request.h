@@ -164,6 +164,6 @@ Task<Status> lock_for_guest(Opening& opening, bool is_for_writing);
 // file that the guest formats becomes an overlay only later, so its growth counts until a base is
 // found.
 Task<> lock_backing_files(OpenFiles& files, Opening& changing);
-Task<Status> drop_locks(Opening& opening, LockOwner owner);
+Task<Status> drop_locks(Opening& opening, LockOwner owner, bool is_inherited);
 
 }  // namespace atsfs::fuse

@@ -69,7 +69,8 @@ Adoption::Adoption(ImageContext& context, Images& images, Locks& locks, Director
       images_(images),
       locks_(locks),
       directories_(directories),
-      passing_(session_.runtime()) {
+      passing_(session_.runtime()),
+      given_back_(session_.runtime()) {
   for (const InheritedFile& inherited_file : inherited_files) {
     const bool has_locks = inherited_file.locks && has_recorded_locks(*inherited_file.locks);
     if (inherited_file.file.index.value >= context.geometry().files) {
@@ -133,6 +134,7 @@ Task<> Adoption::take_up_lease(FileId file, HeldFile& held_file, bool keep) {
   held_file.adopted.writer = handle->image().is_writer();
   held_file.adopted.reader = lease.is_reader();
   held_file.handle = std::move(handle);
+  leased_.insert(file);
 }
 
 // A rename onto a file's name commits before that file's inode says that it has none. Left to the
@@ -169,9 +171,20 @@ Task<> Adoption::end() {
   TaskGroup group(session_.runtime());
   for (auto& [file, held_file] : held_files) {
     co_await group.wait_until_fewer_than(parallel_claims);
-    if (held_file.handle) group.spawn(close(std::move(held_file.handle)));
+    if (held_file.handle) group.spawn(give_back(std::move(held_file.handle)));
   }
   co_await group.wait_until_fewer_than(1);
+}
+
+Task<> Adoption::give_back(std::unique_ptr<Handle> handle) {
+  const FileId file = handle->id();
+  co_await close(std::move(handle));
+  leased_.erase(file);
+  given_back_.notify_all();
+}
+
+Task<> Adoption::wait_for_end(FileId file) {
+  while (leased_.contains(file)) co_await given_back_.wait();
 }
 
 }  // namespace atsfs

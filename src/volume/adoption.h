@@ -11,6 +11,8 @@
 // - Nothing is kept unless the Lineage is the one under which the file was used.
 #pragma once
 
+#include <set>
+
 #include "locks/locks.h"
 #include "names/directories.h"
 #include "volume/inherited_file.h"
@@ -30,6 +32,8 @@ class Adoption {
   Adopted find(FileId file) const;
   // Gives back what no handle needs.
   Task<> end();
+  // Until then nobody else can give up that file's lease.
+  Task<> wait_for_end(FileId file);
 
  private:
   struct HeldFile {
@@ -42,6 +46,7 @@ class Adoption {
   Task<> take_up_lease(FileId file, HeldFile& held_file, bool keep);
   Task<Status> finish_replacement(Image& image);
   Task<> take_up_locks(FileId file, HeldFile& held_file, bool keep);
+  Task<> give_back(std::unique_ptr<Handle> handle);
 
   ImageContext& context_;
   HostSession& session_;
@@ -51,6 +56,8 @@ class Adoption {
   std::map<FileId, HeldFile> held_files_;
   bool has_joined_ = false;
   Gate passing_;
+  std::set<FileId> leased_;  // by a handle of ours, until its close has ended
+  Signal given_back_;
 };
 
 }  // namespace atsfs

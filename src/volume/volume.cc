@@ -207,6 +207,8 @@ Lineage Volume::lineage() const { return parts_->membership.lineage(); }
 Adopted Volume::adopted(FileId file) const { return parts_->adoption.find(file); }
 Task<> Volume::end_adoption() { return parts_->adoption.end(); }
 
+Task<> Volume::wait_for_end_of_adoption(FileId file) { return parts_->adoption.wait_for_end(file); }
+
 SpaceUsage Volume::space_usage() const {
   const Geometry& geometry = parts_->session.geometry();
   uint64_t used = used_blocks(parts_->registry, incarnation(), parts_->heartbeat.bulletin());

@@ -111,6 +111,8 @@ class Volume {
   // Of an inherited file, until end_adoption(), which gives back what no handle needs.
   Adopted adopted(FileId file) const;
   Task<> end_adoption();
+  // For a request whose answer says that a lease has been given up. Never while a service starts.
+  Task<> wait_for_end_of_adoption(FileId file);
   uint64_t volume_id() const;
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;
