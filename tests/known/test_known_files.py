@@ -6,7 +6,8 @@ import signal
 import time
 
 from bare_qemu import blockdev
-from cast import outcome
+from cast import outcome, place_of_write
+from lab_host import RESTART
 
 from known_issues import expect, known_issue
 from mounted import MiB, allocated
@@ -172,3 +173,17 @@ def test_a_peer_cannot_begin_to_write_a_file_that_a_dead_daemon_has_replaced(cas
     lab.san.clear(unlinking)
     assert mover.answer() is None
     expect(written in ("EBUSY", "ESTALE"), f"the write gave {written}")
+
+
+@known_issue("a request that sixteen daemons have not survived is taken to have killed them")
+def test_a_stalled_write_outlasts_seventeen_restarts(cast):
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    writer = cast.holder(host.mount / "disk").do("os.pwrite(f, bytes(28672), 0)")
+    stall = lab.san.fault("stall", host.name, op="write", sectors=f"{place_of_write(lab, 28672)}+8")
+    writer.begin("os.pwrite(f, b'x' * 4096, 0)")
+    lab.san.wait_until_held()
+    for _ in range(17):
+        host.kill_daemon(RESTART).start()
+    lab.san.clear(stall)
+    expect(writer.answer() is None, "the write failed")
