@@ -40,9 +40,8 @@ bool is_alone_in_its_process(const Opening& opening) {
 // QEMU seeks to the end of an image as it opens it, after it has resized it, and as it takes it up
 // after a switchover. With no locks, that is the only sign of a source whose migration has failed.
 bool shows_a_guest_running_on(Opening& seeking) {
-  const bool follows_a_resize = std::exchange(seeking.has_truncated, false);
   const Token& token = seeking.handle->token();
-  if (!runs_a_guest(seeking.program()) || follows_a_resize) return false;
+  if (!runs_a_guest(seeking.program()) || seeking.marks.has_truncated) return false;
   const bool has_locks =
       token.has_run || seeking.file.locks->holds_exactly(seeking.id(), qemu_reads);
   const bool is_one_more = !has_locks && is_alone_in_its_process(seeking) &&
@@ -59,11 +58,21 @@ Task<Status> refuse_old_source(Opening& seeking) {
   co_return co_await seeking.handle->check_may_go_on();
 }
 
+bool judge_seek_once(Request request, Opening& seeking) {
+  using enum RequestNote::Seek;
+  if (request.note.seek == unjudged) {
+    const bool runs_on = shows_a_guest_running_on(seeking);
+    store_in_order(request.note.seek, runs_on ? shows_running_on : ordinary);
+  }
+  if (std::exchange(seeking.marks.has_truncated, false)) request.filesystem.files.keep(seeking);
+  return request.note.seek == shows_running_on;
+}
+
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
   forget_opens(request);
   if (info.fh) CO_TRY(co_await request.check_seeker(request.opening(info.fh)));
   if (info.fh) CO_TRY(co_await refuse_old_source(request.opening(info.fh)));
-  const bool runs_on = info.fh && shows_a_guest_running_on(request.opening(info.fh));
+  const bool runs_on = info.fh && judge_seek_once(request, request.opening(info.fh));
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
   if (runs_on) {

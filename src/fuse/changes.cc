@@ -180,7 +180,8 @@ Task<Status> truncate_and_renew(Request request, Opening& opening, uint64_t size
   Status truncated;
   if (!request.note.has_truncated) truncated = co_await truncate(request, opening, size);
   CO_TRY(co_await end_change(filesystem, opening, truncated));
-  opening.has_truncated = true;  // QEMU makes no seek after a failure
+  // Only now, for QEMU makes no seek after a failure.
+  if (!std::exchange(opening.marks.has_truncated, true)) filesystem.files.keep(opening);
   // The kernel never drops this answer.
   if (follows_every_append(request, opening)) filesystem.nodes.renew(opening.node(), size);
   if (filesystem.nodes.at(opening.node()).is_current() && opening.file.awaited_notices == 0)

@@ -33,10 +33,13 @@ namespace atsfs::fuse {
 
 // How far the daemons that have had a request came with it.
 struct RequestNote {
+  enum class Seek : uint8_t { unjudged, ordinary, shows_running_on };
+
   uint64_t inheritances;        // how often it has passed to another daemon without progress
   uint64_t lineage;             // one more than the breaks that it had when the request began, or 0
   bool is_admitted;             // of a write: see admitted_writes.h
   bool has_truncated;           // which comes before any commit
+  Seek seek;                    // to the end, which must be counted once
   ConnectionNumber connection;  // on which it came
   CommitNote commit;            // of a change that must not be made twice
 };

@@ -36,6 +36,7 @@ struct Marks {
   bool unnamed = false;         // made by O_TMPFILE, and not linked yet
   bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
   bool is_given_up = false;     // no resume is to be waited for
+  bool has_truncated = false;   // since its last seek to the end
   uint32_t user = 0;            // who opened it
   uint32_t opener = 0;  // the thread that has opened it to write, and may still be in that call
   // What its last seek to the end was told, until one of QEMU's locks has vouched for that.
@@ -54,7 +55,6 @@ struct Opening {
   uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
-  bool has_truncated = false;       // since its last seek to the end
   bool has_looked_beneath = false;  // see lock_backing_files()
   bool was_empty = false;  // at its first change, so its guest may be formatting an overlay
   struct {

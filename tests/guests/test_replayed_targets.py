@@ -52,3 +52,32 @@ def test_a_restart_as_a_guest_connects_does_not_let_it_outlast_a_later_one(cast)
     writing(cast.qemu(blockdev(here)), "B", 0).quit()
     target.do("disk.kicks = [os.eventfd(0)]; disk.connect()")
     assert not target.ask("disk.writes(b'C')") and peek(here) == b"B"
+
+
+@pytest.mark.parametrize("restart", ["before the seek", "in the seek"])
+def test_the_seek_after_a_resize_does_not_cancel_a_migration_without_locks(cast, monkeypatch, restart):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "executable", executable())
+        source = cast.holder(here).do("os.pwrite(f, b'A' * 4096, 0)")
+    name_successor(lab, there)
+    source.do("os.ftruncate(f, 2048 * MiB)")
+
+    def record(kind):
+        return lab.json("inspect", lab.url, kind, "/disk")["records"][0]
+
+    def cancellation():
+        return record("lease")["fields"]["last_cancellation"]
+
+    before, seek = cancellation(), "os.lseek(f, 0, os.SEEK_END)"
+    if restart == "in the seek":
+        lab.san.fault("stall", host.name, op="read", count=1, sectors=f"{record('inode')['sector']}+1")
+        source.begin(seek)
+        lab.san.wait_until_held()
+    host.kill_daemon().start()
+    if restart == "before the seek":
+        source.begin(seek)
+    assert source.answer() is None and cancellation() == before
+    source.do(seek)
+    assert cancellation() != before
