@@ -156,6 +156,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with forced-off guests, early targets and sweeps](reviews/changed-tests-sockets-and-sweeps.md)
 - [The tests that changed with durable claims, recorded releases and the kept slot](reviews/changed-tests-claims-and-releases.md)
 - [The tests that changed as two fixes were undone](reviews/changed-tests-undone-fixes.md)
+- [The tests that changed with sources and snapshots that take no locks](reviews/changed-tests-lockless.md)
 - [The tests that changed with the note of the settings and mended journal pages](reviews/changed-tests-settings-and-pages.md)
 - [The tests that changed with the witness's key, refused appends and set times](reviews/changed-tests-witness-and-appends.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)

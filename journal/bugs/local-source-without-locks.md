@@ -18,4 +18,6 @@ To mark only older processes was tried first, and failed at random: the numbers 
 **Cost.** One more field in a saved token. Where two guests with no locks share a disk, and one was started with `-incoming`: if it has written, the other loses the
 disk when it goes on after a save or a failed migration; if it has not, it loses the disk itself then.
 
-**Attacks.** None yet.
+**Attacks.** It held in [random histories](source-that-had-not-written.md) with `-drive`, `-blockdev` and `auto-read-only`, raw and qcow2, and with late
+activation. Its own tests pass with QEMU 10.0 too. But after two migrations in a row, with the first source still alive and no write in between, both sides of the
+second could write.

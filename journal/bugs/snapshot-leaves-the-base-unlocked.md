@@ -18,4 +18,6 @@ What remains, by reading: that name; an overlay of `blockdev-create` that is pre
 **Cost.** A walk over the guest's files, in memory, at each such write. With no name, a source whose self-formatted disk grows in the very switchover keeps
 its target off another disk until it ends.
 
-**Attacks.** None yet.
+**Attacks.** Its test passes with QEMU 10.0 too. A guest with two `auto-read-only` disks, one of which has a bitmap that is written at each switchover,
+migrated with locks and without. By reading, an overlay stops looking once it has found any base, which may be that of an earlier snapshot. An attempt to show
+that did not reach it.

@@ -24,4 +24,10 @@ after it for the rightful guest. `test_a_target_whose_source_had_not_written_doe
 on. If the old source of a migration that succeeded is continued, the guest loses each disk that it has not yet written, as it already did those
 that the source held.
 
-**Attacks.** None yet.
+**Attacks.** QEMU 7.2 and 10.0 were traced through queries, backup and mirror jobs, an NBD export, internal snapshots, bitmaps and a reset. None seeks to
+the end. But 10.0 does at each reopening, as in an external snapshot or a commit. 48 random histories of migrations, failures, saves, resizes and restarts, half
+with each version, refused no rightful guest and let no stale one write. Guests that share a base or a medium kept it.
+
+Two things were found. A guest that has arrived and not yet written loses its disk when another QEMU goes on that has only read it, even on another host and
+even if that has it open read-only. That worked before. And a source's seek was passed over while the earlier source of a migration within its host still lived
+and held the lease, so its left-over target overwrote a flushed write, as it did before.
