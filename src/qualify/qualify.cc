@@ -1,5 +1,7 @@
 #include "qualify/qualify.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/hooks.h"
@@ -14,7 +16,7 @@
 namespace atsfs::qualify {
 namespace {
 
-constexpr Duration step_limit = 2min;
+constexpr Duration step_limit = 2min, outage_pause = 1s;
 constexpr uint64_t smallest_lun_bytes = 8 * MiB;
 constexpr uint64_t edge = MiB / sector_bytes;  // where partition tables and superblocks are
 
@@ -241,6 +243,7 @@ Task<Result<Bytes>> begin(Trial& trial, Tag& tag) {
 Task<Status> undo_beginning(Trial& trial, const Tag& tag) {
   if (!trial.judge->path().is_connected()) CO_TRY(co_await trial.judge->connect());
   const std::optional<bool> is_ours = co_await tag.is_seen_by(trial, *trial.judge);
+  if (!trial.judge->path().is_connected()) co_return fail(Code::not_ready, "the LUN has hung up");
   if (is_ours != true) co_return ok();
   CO_TRY(co_await tag.take_off(trial));
   co_return scsi::to_status(co_await trial.judge->send(scsi::synchronize_cache()), "flush");
@@ -284,11 +287,49 @@ Task<Status> try_to_restore(Trial& trial, const Tag& tag, const Bytes& content) 
   co_return failed_with(keys, Code::unsupported) ? ok() : keys;
 }
 
+bool hides_data(const Tag& tag) { return !tag.was_blank() && !tag.was_taken(); }
+
+std::string describe_overwritten(const Trial& trial) {
+  return fmt::format("{} from sector {}, and sector {},",
+                     format_size(trial.window.sectors * sector_bytes), trial.window.first,
+                     Tag::address(trial));
+}
+
+// Repeats a clean-up while the array is away. Where that puts back somebody's data, of which this
+// process has the only copy, there is no limit. A format has been told to destroy that data.
+Task<Status> outlast_outage(Trial& trial, bool has_data, std::function<Task<Status>()> clean_up) {
+  const bool has_limit = !has_data || trial.options.essentials_only;
+  const Instant end = trial.runtime.now() + step_limit;
+  for (bool is_first = true;; is_first = false) {
+    const Status status = co_await within_limit(trial, clean_up());
+    const Path& path = trial.judge->path();
+    if (status || failed_with(status, Code::busy) || path.is_gone()) co_return status;
+    const bool is_away = !path.is_connected() || failed_with(status, Code::not_ready);
+    if (!is_away || (has_limit && trial.runtime.now() >= end)) co_return status;
+    if (is_first && !has_limit) {
+      spdlog::warn("{}. Waiting for the LUN: to stop now would leave {} overwritten",
+                   status.error().message, describe_overwritten(trial));
+    }
+    co_await trial.runtime.sleep(outage_pause);
+  }
+}
+
 // A trial that has taken this one for dead may reserve the LUN in the midst of that, but once.
 Task<Status> restore(Trial& trial, const Tag& tag, const Bytes& content) {
-  const Status restored = co_await within_limit(trial, try_to_restore(trial, tag, content));
+  const bool has_data = !is_all_zeros(content) || hides_data(tag);
+  const auto attempt =
+      std::bind_front(try_to_restore, std::ref(trial), std::cref(tag), std::cref(content));
+  Status restored = co_await outlast_outage(trial, has_data, attempt);
   if (restored || failed_with(restored, Code::busy)) co_return restored;
-  co_return co_await within_limit(trial, try_to_restore(trial, tag, content));
+  if (trial.judge->path().is_connected()) {
+    restored = co_await outlast_outage(trial, has_data, attempt);
+  }
+  // Logged, since an interrupt or another error may take the report's place.
+  if (has_data && !restored && !failed_with(restored, Code::busy)) {
+    spdlog::error("{} may not have been put back: {}", describe_overwritten(trial),
+                  restored.error().message);
+  }
+  co_return restored;
 }
 
 Task<Finding> run_check(Trial& trial, const Check& check) {
@@ -370,7 +411,8 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
     if (!begun && tag.was_set()) {
       (void)co_await restore(trial, tag, content);
     } else if (!begun) {
-      (void)co_await within_limit(trial, undo_beginning(trial, tag));
+      const auto undo = std::bind_front(undo_beginning, std::ref(trial), std::cref(tag));
+      (void)co_await outlast_outage(trial, hides_data(tag), undo);
     }
     CO_ASSIGN(content, std::move(begun));
   }

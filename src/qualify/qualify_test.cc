@@ -383,6 +383,55 @@ TEST(Qualify, TouchesDataOnlyByForceAndPutsItBack) {
   EXPECT_EQ(rig.on_medium(middle), 7);
 }
 
+// The array goes away at some command, for longer than any step is waited for.
+TEST(Qualify, PutsTheDataBackAfterAnOutage) {
+  class Unplugged final : public Path {
+   public:
+    Unplugged(DeviceRig& rig, san::Nexus nexus, std::function<bool()> is_away)
+        : path_(rig.world, rig.array, std::move(nexus)), is_away_(std::move(is_away)) {}
+
+    std::string name() const override { return path_.name(); }
+    Task<Status> connect() override {
+      if (is_away_()) co_return fail(Code::io, "cannot log in");
+      co_return co_await path_.connect();
+    }
+    void disconnect() override { path_.disconnect(); }
+    bool is_connected() const override { return path_.is_connected(); }
+    Task<Reply> reset_unit() override { return path_.reset_unit(); }
+    Task<Reply> execute(const Command& command) override {
+      if (is_away_()) path_.disconnect();
+      co_return co_await path_.execute(command);
+    }
+
+   private:
+    san::InProcessPath path_;
+    std::function<bool()> is_away_;
+  };
+  for (uint64_t moment = 1;; moment += 1 + moment / 16) {
+    SCOPED_TRACE(moment);
+    DeviceRig rig({.bytes = 16 * MiB});
+    const Bytes data(8 * MiB, 7);
+    const Sector first{4 * MiB / sector_bytes};
+    rig.array.poke(first, data);
+    uint64_t calls = 0;
+    Instant back_at = Instant::min();
+    auto is_away = [&] {
+      if (++calls == moment) back_at = rig.world.now() + 10min;
+      return rig.world.now() < back_at;
+    };
+    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+      return std::make_unique<Unplugged>(rig, san::Nexus{fmt::format("iqn:q:{}", identity), 1},
+                                         is_away);
+    };
+    std::ignore = rig.world.run(qualify(rig.world, make_path, {.force = true, .registrations = 4}));
+    Bytes found(data.size());
+    rig.array.peek(first, found);
+    ASSERT_TRUE(found == data);
+    EXPECT_THAT(rig.array.reservations().registrations, IsEmpty());
+    if (calls < moment) break;
+  }
+}
+
 Task<Status> qualify_as(DeviceRig& rig, std::string name, Options options) {
   auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
     return std::make_unique<LyingPath>(rig, san::Nexus{fmt::format("iqn:{}:{}", name, identity), 1},
