@@ -109,7 +109,10 @@ Result<bool> SourceWatch::look() {
 bool SourceWatch::is_certain() const { return has_lease_ && fcntl(file_, F_GETLEASE) == F_RDLCK; }
 
 bool SourceWatch::end() {
-  const bool was_certain = is_certain();
+  // open(O_RDONLY | O_TRUNC) breaks no lease. To grow the file again would.
+  struct stat now;
+  const bool was_certain =
+      has_lease_ && fstat(file_, &now) == 0 && now.st_size == at_first_.st_size && is_certain();
   drop_lease();
   return was_certain;
 }

@@ -32,9 +32,9 @@ class SourceWatch {
   // False if the file has plainly changed. Call it often, for a program that opens the file for
   // writing waits until the next call.
   Result<bool> look();
-  // Whether it is certain that nobody has written since begin().
+  // Whether it is certain that nobody has opened it for writing since begin().
   bool is_certain() const;
-  // The last word on that.
+  // Whether it is certain that it has not changed.
   bool end();
 
  private:

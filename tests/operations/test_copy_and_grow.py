@@ -293,6 +293,18 @@ def test_cp_fails_if_a_writer_without_a_lock_changes_the_source(pair, here, ther
     assert not (here / "copy").exists()
 
 
+def test_cp_fails_if_an_open_for_reading_truncates_the_source(pair, here):
+    """That breaks no read lease, and what follows a hole then looks like a hole."""
+    source = pair.directory / "truncated"  # on tmpfs, where a lease is trusted
+    with source.open("wb") as file:
+        for block in range(BLOCKS):
+            file.seek(2 * block * MiB)
+            file.write(pattern("block", MiB))
+    code, complaint = copy_beside(
+        pair, source, here / "copy", lambda: os.close(os.open(source, os.O_RDONLY | os.O_TRUNC)))
+    assert code != 0 and not (here / "copy").exists(), complaint
+
+
 @pytest.mark.parametrize("through", ["export", "older inode"])
 def test_cp_fails_if_the_source_is_written_through_another_inode(pair, here, there, tmp_path, through):
     """The kernel's read lease knows only of the inode that the copy has open."""

@@ -155,6 +155,8 @@ Status copy_consistently(int from, int to, const Options& options) {
   TRY(copied);
   const bool may_have_changed = !watch.end() && guard("uncertain_source_is_read_again");
   if (!may_have_changed) return ok();
+  ASSIGN(const bool looks_the_same, watch.look());
+  if (!looks_the_same) return fail(changed_meanwhile(options.from));
 
   // What two readings in a row agree on was all there in between.
   if (verbose) say(stderr, "Reading it again, since something could have written to it\n");
