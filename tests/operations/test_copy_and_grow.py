@@ -305,6 +305,14 @@ def test_cp_fails_if_an_open_for_reading_truncates_the_source(pair, here):
     assert code != 0 and not (here / "copy").exists(), complaint
 
 
+def test_cp_does_not_replace_a_link_to_an_image_that_is_gone(pair, here, tmp_path):
+    (tmp_path / "backup").write_text("restored")
+    (tmp_path / "link").symlink_to(here / "image")
+    result = pair.atsfs("cp", "--force", tmp_path / "backup", tmp_path / "link", check=False)
+    assert result.returncode == 1 and str(here / "image") in result.stderr
+    assert (tmp_path / "link").is_symlink()
+
+
 @pytest.mark.parametrize("through", ["export", "older inode"])
 def test_cp_fails_if_the_source_is_written_through_another_inode(pair, here, there, tmp_path, through):
     """The kernel's read lease knows only of the inode that the copy has open."""

@@ -116,7 +116,12 @@ Result<fs::path> choose_destination(const Options& options) {
   std::error_code ignored;
   fs::path to = options.to;
   if (fs::is_directory(to, ignored)) to /= fs::path(options.from).filename();
-  if (!fs::exists(to, ignored)) return to;
+  if (!fs::exists(to, ignored)) {
+    if (!fs::is_symlink(to, ignored)) return to;
+    // Its image may have been deleted, or its volume may not be mounted.
+    return fail(Code::invalid, "{} is a link to {}, which is not there; copy to that name instead",
+                to.string(), fs::read_symlink(to, ignored).string());
+  }
   if (!fs::is_regular_file(to, ignored))
     return fail(Code::invalid, "{} is not a file", to.string());
   if (!options.force) return fail(Code::exists, "{} exists. --force replaces it", to.string());
@@ -230,8 +235,7 @@ Result<int> run(const Options& options) {
     TRY(inherit_caps(to, copy->descriptor()));
     if (replaced) TRY(inherit_ownership(replaced.number(), copy->descriptor(), to));
   }
-  const bool is_dangling = options.force && fs::is_symlink(to, ignored);
-  TRY(replaced ? replace(replaced, *copy, to) : copy->commit(is_dangling, [] { return ok(); }));
+  TRY(replaced ? replace(replaced, *copy, to) : copy->commit(false, [] { return ok(); }));
   return 0;
 }
 
