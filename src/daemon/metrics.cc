@@ -184,6 +184,11 @@ class MetricsService final : public Service {
 
 }  // namespace
 
+Status check_metrics_address(std::string address) {
+  TRY(parse_address(std::move(address)));
+  return ok();
+}
+
 std::unique_ptr<Service> make_metrics_service(Daemon& daemon, std::string address) {
   return std::make_unique<MetricsService>(daemon, std::move(address));
 }

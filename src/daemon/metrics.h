@@ -10,6 +10,8 @@ namespace atsfs {
 
 inline constexpr std::string_view default_metrics_address = "127.0.0.1:9588";
 
+Status check_metrics_address(std::string address);
+
 // `address` is ADDRESS:PORT, where port 0 picks a free one; the log tells which.
 // One that is taken is no error, since any user can take it.
 std::unique_ptr<Service> make_metrics_service(Daemon& daemon, std::string address);

@@ -363,6 +363,13 @@ std::string identity_of_lun(const Device& device) {
   return info.description + std::string(info.designators.begin(), info.designators.end());
 }
 
+Status check_login_settings(const OpenOptions& options) {
+  if (is_kernel_device(options.url)) return ok();
+  TRY(plan_sessions(options, 0));
+  TRY(read_secret(options.chap_secret_file));
+  return ok();
+}
+
 size_t count_paths(std::string_view url) { return 1 + std::ranges::count(url, ','); }
 
 bool is_device_url(std::string_view text) { return text.contains("://") || is_kernel_device(text); }

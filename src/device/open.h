@@ -51,6 +51,9 @@ bool is_device_url(std::string_view text);
 bool is_kernel_device(std::string_view text);
 size_t count_paths(std::string_view url);  // of iSCSI
 
+// Whether the URLs parse and the secret can be read. The array is not asked.
+Status check_login_settings(const OpenOptions& options);
+
 // Fails within seconds if no path can log in. Once open, a Device waits out any outage.
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);
 

@@ -245,10 +245,6 @@ Result<int> run(Options options) {
   if (options.url.empty() || options.mountpoint.empty()) {
     return fail(Code::invalid, "give a URL and a MOUNTPOINT. See `atsfs mount --help`");
   }
-  if (options.waiting_bytes < fuse::Backlog::least_bound) {
-    return fail(Code::invalid,
-                "give --waiting-memory at least 256M, which one guest's queue needs");
-  }
   spdlog::set_level(options.verbose ? spdlog::level::debug : spdlog::level::info);
   prctl(PR_SET_NAME, "atsfs");  // a keeper's program has no name
   Startup startup;
@@ -297,7 +293,13 @@ Action define(CLI::App& app) {
   add_size_option(app, "--map-cache", options->mount.map_cache_bytes,
                   "Memory for block maps (24M, and 4M for each worker)");
   add_size_option(app, "--waiting-memory", options->waiting_bytes,
-                  "For writes on the mount that wait for space or a peer (a sixteenth of memory)");
+                  "For writes on the mount that wait for space or a peer (a sixteenth of memory)")
+      ->check([](const std::string& text) {
+        const Result<uint64_t> bytes = parse_size(text);
+        return bytes && *bytes < fuse::Backlog::least_bound
+                   ? "give at least 256M, which one guest's queue needs"
+                   : "";
+      });
   app.add_option(
          "--sessions", options->sessions,
          "iSCSI sessions in all. Each path has one in any case, and each can carry a worker (4)")

@@ -1,4 +1,6 @@
 #include "cli/command.h"
+#include "cli/target.h"
+#include "daemon/metrics.h"
 #include "machine/control.h"
 #include "restart/saved_state.h"
 
@@ -12,6 +14,16 @@ struct Options {
   std::string mountpoint;
   bool only_checks = false, returns_at_once = false;
 };
+
+// The options' own rules were applied as the file was read.
+Status check_settings(const CLI::App& mount) {
+  const auto metrics = mount.get_option("--metrics")->as<std::string>();
+  if (mount.count("--metrics") > 0 && metrics != "off") TRY(check_metrics_address(metrics));
+  OpenOptions login = login_options();
+  login.url = mount.get_option("URL")->as<std::string>();
+  if (login.url.empty()) return fail(Code::invalid, "the settings have no url");
+  return check_login_settings(login);
+}
 
 Result<int> run(const Options& options) {
   const std::string& mountpoint = options.mountpoint;
@@ -57,10 +69,14 @@ Action define(CLI::App& app) {
                "Only check that this atsfs could take over; 3 if not");
   app.add_flag("--no-wait", options->returns_at_once, "Do not wait for the next daemon");
   add_examples(app, {"atsfs restart /srv/vms", "atsfs restart --check /srv/vms"});
-  return [options, &app] {
-    const CLI::Option* configured =
-        app.get_parent()->get_subcommand("mount")->get_option("MOUNTPOINT");
-    if (options->mountpoint.empty()) options->mountpoint = configured->as<std::string>();
+  return [options, &app]() -> Result<int> {
+    const CLI::App& mount = *app.get_parent()->get_subcommand("mount");
+    if (options->mountpoint.empty() && mount.count("MOUNTPOINT") > 0) {
+      options->mountpoint = mount.get_option("MOUNTPOINT")->as<std::string>();
+      if (const Status can = check_settings(mount); !can) {
+        return fail(Code::invalid, "the next daemon could not start: {}", can.error().message);
+      }
+    }
     return run(*options);
   };
 }

@@ -1,0 +1,53 @@
+"""`atsfs restart --config`, which is the unit's reload, after the settings have been changed."""
+
+import contextlib
+import os
+import subprocess
+
+from known_issues import expect, known_issue
+
+
+@contextlib.contextmanager
+def reloading(lab):
+    """The mountpoint of a daemon, and a function that reloads it with changed settings."""
+    mount, config = lab.directory / "mnt", lab.directory / "vms.toml"
+    mount.mkdir()
+    settings = {"url": lab.url, "mountpoint": mount, "host": "h0", "metrics": "off",
+                "run-directory": lab.directory / "run"}
+
+    def write(changes):
+        config.write_text("".join(f'{key} = "{value}"\n' for key, value in (settings | changes).items() if value))
+
+    def reload(changes, *options):
+        write(changes)
+        return lab.atsfs("restart", "--config", config, *options, check=False)
+
+    write({})
+    lab.atsfs("mount", "--config", config, "--background")
+    try:
+        yield mount, reload
+    finally:
+        write({})
+        subprocess.run(["umount", "--lazy", mount])
+
+
+def test_a_reload_refuses_settings_with_which_no_daemon_starts(make_lab):
+    with reloading(make_lab(hosts=0, size="1G")) as (mount, reload):
+        for changes, reason in [
+            ({"waiting-memory": "128M"}, "at least 256M"),
+            ({"metrics": "9402"}, "an address like"),
+            ({"url": "iscsi://san"}, "could not start"),
+            ({"url": None}, "no url"),
+            ({"chap-secret-file": "/nonexistent"}, "cannot read /nonexistent"),
+        ]:
+            result = reload(changes)
+            assert result.returncode == 1 and reason in result.stderr
+        assert reload({"waiting-memory": "512M"}).returncode == 0
+        assert os.listdir(mount) == []
+
+
+@known_issue("a reload does not try a new URL")
+def test_a_reload_refuses_a_url_that_leads_nowhere(make_lab):
+    lab = make_lab(hosts=0, size="1G")
+    with reloading(lab) as (_, reload):
+        expect(reload({"url": lab.url.replace("iqn.", "iqn.typo")}, "--check").returncode != 0, "the daemon would end")
