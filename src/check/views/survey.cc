@@ -5,6 +5,7 @@
 
 #include "check/reading/catalog.h"
 #include "check/reading/maps.h"
+#include "layout/bucket.h"
 
 namespace atsfs::check {
 namespace {
@@ -145,6 +146,46 @@ Task<Status> add_map(const Reader& reader, bool has_root, Records records, FileV
   co_return ok();
 }
 
+// Its attributes, and its bucket or its locks. `overflowed` gains a directory that has names in the
+// shared table.
+Task<Status> add_own_records(const Reader& reader, FileView& file,
+                             std::vector<FileView*>& overflowed) {
+  if (file.path.empty() || file.is_damaged) co_return ok();
+  const Extent attributes{reader.geometry().xattrs(file.id.index), xattr_sectors_per_file};
+  CO_ASSIGN(const auto xattrs, co_await reader.table<XattrRecord>(attributes));
+  for (const Found<XattrRecord>& found : xattrs) file.is_damaged |= !found;
+  // A lock record passes for an empty bucket.
+  const Extent sector{reader.geometry().directory(file.id.index), 1};
+  CO_ASSIGN(const auto found, co_await reader.table<BucketRecord>(sector));
+  file.is_damaged |= !found[0];
+  if (file.kind == FileKind::directory && found[0] && found[0]->record.overflowed) {
+    overflowed.push_back(&file);
+  }
+  co_return ok();
+}
+
+// A directory cannot be listed if any bucket of its window is damaged.
+Task<Status> add_small_records(const Reader& reader, std::vector<FileView>& files) {
+  std::vector<FileView*> overflowed;
+  IndexedWork work = [&](uint64_t position) {
+    return add_own_records(reader, files[position], overflowed);
+  };
+  CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
+  if (overflowed.empty()) co_return ok();
+  const Geometry& geometry = reader.geometry();
+  std::set<Sector> damaged;
+  const Reader::SectorVisitor note = [&](Sector address, std::span<const uint8_t> bytes) {
+    if (!decode<BucketRecord>(bytes, geometry, address)) damaged.insert(address);
+  };
+  CO_TRY(co_await reader.scan({geometry.name_table, geometry.name_buckets()}, note));
+  for (FileView* directory : overflowed) {
+    const BucketWindow window = overflow_window(geometry, directory->id);
+    const auto next = damaged.lower_bound(window.first);
+    directory->is_damaged |= next != damaged.end() && *next < window.first + window.buckets;
+  }
+  co_return ok();
+}
+
 Task<Status> add_caps(const Reader& reader, FileView& file) {
   const Extent sector{xattr_address(reader.geometry(), file.id.index, caps_xattr), 1};
   CO_ASSIGN(const auto found, co_await reader.table<XattrRecord>(sector));
@@ -208,7 +249,10 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
   CO_TRY(co_await journals.begin());
   CO_ASSIGN(const Catalog catalog, co_await Catalog::read(reader));
   CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
-  std::vector<FileView> files;
+  std::vector<FileView> files{{.id = root_directory,
+                               .path = "/",
+                               .kind = FileKind::directory,
+                               .is_damaged = catalog.at(root_directory.index).is_damaged()}};
   for (const auto& [index, entry] : catalog.files()) {
     if (index != root_directory.index && entry.may_exist()) {
       files.push_back(view_of(index, catalog, registry));
@@ -222,6 +266,8 @@ Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
   };
   CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
   if (!suspects.empty()) CO_TRY(co_await confirm_lost_leaves(reader, suspects));
+  CO_TRY(co_await add_small_records(reader, files));
+  if (!files.front().is_damaged) files.erase(files.begin());
   std::ranges::sort(files, {}, &FileView::path);
   co_return files;
 }

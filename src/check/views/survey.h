@@ -45,7 +45,7 @@ struct FileView {
   Caps caps;  // only after survey_caps()
 };
 
-// Every file in use but the root, by path.
+// Every file in use, by path. The root is among them only if it is damaged.
 Task<Result<std::vector<FileView>>> survey_files(const Reader& reader);
 
 // A record that cannot be read shows no caps. A check reports it.

@@ -41,7 +41,8 @@ OrderedJson to_json(const FileView& file) {
 
 std::vector<std::string> to_row(const FileView& file) {
   const char* note = file.is_damaged ? "  (damaged; run 'atsfs check')" : "";
-  if (file.kind == FileKind::directory) return {"", "", "", file.path + "/" + note};
+  const char* slash = file.path == "/" ? "" : "/";
+  if (file.kind == FileKind::directory) return {"", "", "", file.path + slash + note};
   if (file.is_damaged) return {"?", "?", describe_holder(file), file.path + note};
   return {format_size(file.size), format_blocks(file.live_blocks), describe_holder(file),
           file.path + note_of_caps(file.caps)};
