@@ -16,6 +16,10 @@ Task<Status> load_inode(HostSession& session, FileIndex index) {
   co_return co_await inode.load();
 }
 
+bool is_bad_sector(const auto& result) {
+  return failed_with(result, Code::damaged) || failed_with(result, Code::io);
+}
+
 }  // namespace
 
 Directories::Directories(ImageContext& context, Images& images, FileAttributes& attributes)
@@ -70,9 +74,12 @@ Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
   auto named = co_await index_.resolve(directory, entry);
   if (named && !*named) named = co_await index_.resolve(Name{directory, entry.hash});
   for (FileIndex index : {FileIndex{entry.file}, FileIndex{entry.incoming}}) {
-    if (!failed_with(named, Code::damaged)) break;
-    if (index == FileIndex{} || !failed_with(co_await load_inode(session_, index), Code::damaged))
-      continue;
+    if (!is_bad_sector(named)) break;
+    if (index == FileIndex{}) continue;
+    // An array that fails every read says nothing about this file.
+    if (failed_with(named, Code::io)) CO_TRY(co_await load_inode(session_, directory.index));
+    const Status loaded = co_await load_inode(session_, index);
+    if (!is_bad_sector(loaded)) continue;
     into.push_back({fmt::format("{}{}", stand_in, index), {index}, FileKind::regular});
     co_return ok();
   }

@@ -53,3 +53,15 @@ def test_they_tell_of_a_damaged_bucket_that_a_large_directory_shares(make_lab):
     with pytest.raises(OSError, match="Input/output"):
         os.listdir(host.start().mount / "large")
     assert marked(lab) == ["/large/"]
+
+
+def test_an_unreadable_inode_does_not_hide_its_neighbours(make_lab):
+    lab = make_lab(hosts=1, size="1G")
+    mount = lab.hosts[0].mount
+    for name in ("bad", "good"):
+        (mount / name).write_text("data")
+    lab.san.fault("medium-error", op="read", sectors=f"{sector_of(lab, 'inode /bad')}+1")
+    stand_in, good = sorted(os.listdir(mount))
+    assert stand_in.startswith("atsfs-damaged-file-") and good == "good"
+    with pytest.raises(OSError, match="Input/output"):
+        (mount / stand_in).stat()
