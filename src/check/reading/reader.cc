@@ -90,7 +90,8 @@ Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
   if (!original && failed_with(copy, Code::unsupported)) co_return fail(copy.error());
   if (!original && !copy) {
     if (original.error().code == Code::invalid && copy.error().code == Code::invalid) {
-      co_return fail(original.error());
+      co_return fail(Code::invalid, "{}. If it had one, restore sector 0: see docs/repair.md",
+                     original.error().message);
     }
     co_return fail(Code::damaged,
                    "the superblock and its copy are both damaged; restore sector {} or {} from a "

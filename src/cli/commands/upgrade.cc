@@ -107,7 +107,8 @@ Action define(CLI::App& app) {
       "With --grace or --stale-window it changes only that, at any time, and switches nothing on.\n"
       "To change the grace from or to less than 8s, or at all under timed fencing, unmount the\n"
       "volume everywhere and give its URL.\n"
-      "If it is interrupted, run it again.\n\n" +
+      "If it is interrupted, run it again. An error may come after the change: see `atsfs "
+      "status`.\n\n" +
       app.get_footer());
   return [options] { return run(*options); };
 }
