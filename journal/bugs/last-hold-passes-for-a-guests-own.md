@@ -15,4 +15,5 @@ What remains: until that host is back, the LUN is that of a host that crashed at
 
 **Cost.** Three more numbers in a guest's record, which an older daemon passes over. A guest that is refused its resume because nothing shows the LUN to be the same can no longer be migrated either.
 
-**Attacks.** None yet.
+**Attacks.** The case of the snapshot, as it was first written, now passes, and the new tests passed four times on a busy machine. No other rollback was tried. That the earlier of two entries wins has a cost:
+a `left_over` one gives way to a tenure that is not stale, and [that guest can then be migrated](second-migration-clears-a-stale-guest.md).

@@ -15,4 +15,5 @@ host lists itself, and a socket then refuses an old stamp. The rightful guest's 
 
 **Cost.** That of a left-over QEMU.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it still overwrites the newer disk if it does not wait for the listing, so [those seconds](second-migration-clears-a-stale-guest.md) are open here too. Once its host is listed, it was refused in every run.
+An image whose device's socket had been closed was unexported with no force, and removed beside its running guest.

@@ -14,4 +14,4 @@ another export serves the same image.
 
 **Cost.** That of a left-over QEMU, also after a restart, and also if the first device has been unplugged, which we cannot see.
 
-**Attacks.** None yet.
+**Attacks.** Both tests were run four times on a busy machine, and passed. The change was read, and nothing was found. No other road was tried.

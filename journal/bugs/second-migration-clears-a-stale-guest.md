@@ -21,4 +21,7 @@ What remains:
 
 **Cost.** A few reads a second for each waiting target on a socket, and a read at the seek of an old source. A write of the slot and of the lease for each left-over QEMU, and for a source with no locks that had only read and lingers. While it lives, its image takes no restore, no `cp --force` or `rm`, and no migration of a guest that does not hold it; and its host stays listed for any image with the same bit of 32. On a socket, a QEMU that connects to that image while nobody holds it waits for 5 s. The format gains one value, which an older daemon takes for a guest that is not stale, and does not replace with a later loss of that host's.
 
-**Attacks.** None yet.
+**Attacks.** Guests were migrated three times in a row beside their old sources, on a file and on a socket, and then saved, restored, copied over and removed. A socket's guest migrated on beside a left-over target.
+`atsfs check`, also an older one, accepts the new value, and an older daemon took a guest over beside it. A repair of the sound volume found nothing. Ten unwritten disks with no locks cost about 15 more reads a second, 76 for 61, for as long as their guest runs.
+But two stale guests were still migrated, and wrote, as before this fix. One was the old source of a migration within one host: its seek succeeds, it lets go, and nothing lists it. The other was a listed target whose host was then fenced, or stopped and started: its entry became the tenure in which its source had gone on, which is not stale.
+One thing got worse: a migration with no locks cannot be tried again beside its first target if any one disk has not been written since. And the socket's case that first showed the bug still fails as it was written, since it is quicker than the listing. See [the review](../reviews/changed-tests-second-migrations.md).
