@@ -13,4 +13,5 @@ A replay still refuses two bad copies.
 
 **Cost.** A check reads one copy of the whole table of roots, 256 MiB for 65,536 files. A repair reads both once more for each plan.
 
-**Attacks.** None yet.
+**Attacks.** No false alarm in 671 checks of a busy volume whose daemons were killed, whose hosts were evicted, and which grew four times, nor on a volume formatted over noise.
+In 60 runs of random damage and repair, some cut off, no live page was blanked. By reading, every version of `format` has zeroed this table, and this step leaves the note of the settings alone.

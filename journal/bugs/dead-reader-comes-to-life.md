@@ -12,4 +12,5 @@ Writers got EBUSY for a file that nobody had open. **Fixed.** Found by a tester 
 
 **Cost.** A guest whose image gets a new lease for its successor is not resumed.
 
-**Attacks.** None yet.
+**Attacks.** A host was named as successor, both hosts were killed, and the first MiB was wiped. After the repair no later life of that slot was named, and the writer's fsynced data was there.
+The programs from before the fix name it again.

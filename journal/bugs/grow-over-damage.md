@@ -12,4 +12,4 @@ Writes got ENOSPC with 2 GiB free, until a repair. **Fixed.** Found by a tester 
 
 **Cost.** A read for each record that another grower has written first.
 
-**Attacks.** None yet.
+**Attacks.** Four grows under load, and the first case again, showed nothing. By reading, a record that a peer has claimed is intact, or has changed since it was read, so it is not replaced. Two growers at once were not tried.

@@ -13,4 +13,4 @@ as `lost+found-INDEX-NAME`, owned by root and closed to others. Exports know tha
 
 **Cost.** Such a file loses its owner and mode, and a user who may write the root directory can rename it. An older daemon's exports do not know the form.
 
-**Attacks.** None yet.
+**Attacks.** An export from before the repair let nobody open `/lost+found-INDEX-NAME`, and served the image once it was moved back. A new export of that name served it. That was a file export; a socket was not tried.

@@ -12,4 +12,4 @@ Users could reach files that its mode had kept from them. **Fixed.** Found by a 
 
 **Cost.** After such a repair only root can reach the images, until the operator sets the mode.
 
-**Attacks.** None yet.
+**Attacks.** The first case was run again. Random damage that took the root's inode gave a volume that root could use. A guest that is not root was not tried.
