@@ -12,7 +12,7 @@ using enum DiskState;
 
 // Errors that pass should not cost a guest its lease, which it might not get back.
 constexpr Duration note_patience = 2s;
-constexpr Duration release_retry_interval = 100ms;
+constexpr Duration retry_interval = 100ms;
 
 // A refusal is for good, so whatever may pass is waited out first.
 Duration patience_for(Code failure, const ExportOptions& options) {
@@ -145,21 +145,42 @@ Task<> ImageDisk::connect(Process guest) {
     if (!record_.is_dead()) record_.refusal.clear();
   }
   if (is_new || !record_.is_connected()) record_.enter(state_on_connecting(record_));
-  // For the size and the notes. A failure is no matter: a claim has read them, or will.
-  if (Status opened = co_await open()) (void)co_await learn_notes();
-  if (is_new) {
-    record_.arrival = notes_.arrival(hold_ ? hold_->handle().token() : Token{});
-    record_.arrival.has_stranded_guests = !hold_ || hold_->handle().has_stranded_guests();
-    lacks_its_arrival_ = false;
+  // For the size and the notes. For a guest that has run a failure is no matter.
+  Status looked = co_await look_at_image();
+  if (!looked && record_.state == connected) looked = co_await keep_looking(looked.error());
+  if (!looked && leaving_) co_return;  // a new guest is that to the next daemon too
+  if (is_new && looked) {
+    record_.arrival = notes_.arrival(hold_->handle().token());
+    record_.arrival.has_stranded_guests = hold_->handle().has_stranded_guests();
   }
   if (hold_ && hold_->handle().may_await_a_guest_of_another_history())
     record_.arrival.may_be_of_another_history = true;
+  lacks_its_arrival_ = false;
+  if (!looked && record_.state == connected) refuse(looked.error());
   save();
   if (hold_ && record_.state == connected) {
     const bool may_be_left_over = co_await hold_->handle().may_await_a_left_over_guest();
     record_.arrival.may_be_left_over |= may_be_left_over;
   }
   if (is_new && hold_) co_await report_no_cache_if_true();
+}
+
+Task<Status> ImageDisk::look_at_image() {
+  CO_TRY(co_await open());
+  co_return co_await learn_notes();
+}
+
+// QEMU waits for our first answer, so no guest can migrate to it meanwhile.
+Task<Status> ImageDisk::keep_looking(Error failure) {
+  spdlog::warn("{}: cannot admit its new guest yet: {}", name(), failure.message);
+  const Instant started = host_.loop().now();
+  Status looked = fail(std::move(failure));
+  while (!looked && !leaving_ && is_alive(record_.guest) &&
+         host_.loop().now() - started < patience_for(looked.error().code, record_.options)) {
+    co_await host_.loop().sleep(retry_interval);
+    looked = co_await look_at_image();
+  }
+  co_return looked;
 }
 
 Task<> ImageDisk::disconnect() {
@@ -390,7 +411,7 @@ Task<Status> ImageDisk::release_patiently() {
         host_.loop().now() - started >= patience_for(status.error().code, record_.options)) {
       co_return status;
     }
-    co_await host_.loop().sleep(release_retry_interval);
+    co_await host_.loop().sleep(retry_interval);
   }
 }
 

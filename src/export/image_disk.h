@@ -6,6 +6,7 @@
 // - No request reaches the image unless the record says that this guest holds it.
 // - The record is saved before what it describes matters: a hold before its first request, and
 //   its end before the release.
+// - A new guest is neither answered nor saved until it has an Arrival, or has been refused.
 // - A guest that owes a note changes nothing.
 // - A refusal is for good, for the guest's memory no longer matches the disk. Only a resume lifts
 //   one, and only that of a guest which held the image when its host was fenced.
@@ -72,6 +73,8 @@ class ImageDisk final : public Disk {
   Result<Handle*> attach();
   void conclude(const std::optional<Refusal>& refusal);
   Task<Status> open();
+  Task<Status> look_at_image();
+  Task<Status> keep_looking(Error failure);
   std::unique_ptr<ImageHold> restore_hold() const;
   Task<Status> claim(RingMark rings);
   Task<Status> begin_tenure(RingMark rings);

@@ -1,0 +1,42 @@
+"""A migration's target and source are judged even if the target came early, or at a bad moment."""
+
+import pytest
+from bare_qemu import blockdev, drive
+from cast import create, peek
+from lab_host import RESTART
+from processes import wait_until
+
+styles = pytest.mark.parametrize("style", [drive, blockdev])
+
+
+def two_paths(cast, format="raw"):
+    """A lab, and its one free image as each host sees it."""
+    lab = cast.lab()
+    here, there = (host.mount / "disk" for host in lab.hosts)
+    create(here, format)
+    lab.wait_for_release("disk")
+    return lab, here, there
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "a restart", "its wait ends"])
+@pytest.mark.parametrize("is_written", [True, False])
+def test_a_guest_that_connects_while_reads_fail_is_judged_all_the_same(cast, is_written, meanwhile):
+    lab, here, there = two_paths(cast)
+    host, is_patient = lab.hosts[1], meanwhile != "its wait ends"
+    lab.atsfs("export", there, "--socket", host.directory / "socket", "--wait", "120s" if is_patient else "1s")
+    early = cast.program(host.directory, imports="front_end")
+    lab.san.fault("medium-error", host=host.name, op="read")
+    early.begin("(disk := FrontEnd('socket', rings=0)) and None")
+    wait_until(lambda: early.has_answered(0.1) or is_patient and "new guest yet" in host.log_text(), "its turn")
+    if meanwhile == "a restart":
+        host.kill_daemon()
+    lab.san.clear()
+    if meanwhile == "a restart":
+        host.start()
+    early.answer()
+    if is_written:
+        other = cast.qemu(blockdev(here))
+        assert other.writes("B", 0)
+        other.quit()
+    early.do("disk.kicks = [os.eventfd(0)]; disk.connect()")
+    assert early.ask("disk.writes(b'C')") == (is_patient and not is_written)
