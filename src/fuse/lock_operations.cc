@@ -11,6 +11,7 @@
 #include "base/hooks.h"
 #include "fuse/changes.h"
 #include "fuse/request.h"
+#include "image/image.h"
 #include "machine/process.h"
 
 namespace atsfs::fuse {
@@ -206,6 +207,21 @@ Migration migration_of(const Opening& opening) {
   return {.source = opening.handle->token().opened_during};
 }
 
+// A paused target on this host has only this lock. Its source would get it too, and keep it when
+// the rest of its `cont` fails, so that it would not be judged again after the target's writes.
+Status check_nobody_has_taken_over(const Opening& source) {
+  const Token& token = source.handle->token();
+  ByteLocks& locks = *source.file.locks;
+  if (!token.has_handed_over || !locks.holds_exactly(source.id(), qemu_reads)) return ok();
+  const bool has_another_writer = std::ranges::any_of(source.file.openings, [&](const Opening& it) {
+    return locks.holds_exactly(it.id(), qemu_writes) && it.handle->token().process != token.process;
+  });
+  // Otherwise that one shares the disk, and has had it all along.
+  const bool would_be_overtaken = source.handle->image().writers_tenure() > token.seen_at_hand_over;
+  if (!has_another_writer || !would_be_overtaken) return ok();
+  return fail(Code::busy, "another QEMU on this host has the image that this one gave up");
+}
+
 // QEMU seeks to the end, then locks, and takes all beyond that end for zeros. On a local filesystem
 // its lock fails at once beside a writer. Here it waits, while that writer goes on.
 Status check_sought_end(const Opening& opening) {
@@ -267,6 +283,7 @@ Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock
     allowed = co_await locks->check_guest_is_welcome();
   }
   if (allowed && !waits) allowed = check_sought_end(opening);
+  if (allowed && lock.range == qemu_writes) allowed = check_nobody_has_taken_over(opening);
   if (allowed && lock.range == qemu_writes) {
     allowed = opening.handle->begin_run(migration_of(opening));
   }

@@ -40,3 +40,25 @@ def test_a_guest_that_connects_while_reads_fail_is_judged_all_the_same(cast, is_
         other.quit()
     early.do("disk.kicks = [os.eventfd(0)]; disk.connect()")
     assert early.ask("disk.writes(b'C')") == (is_patient and not is_written)
+
+
+@styles
+@pytest.mark.parametrize("does_the_target_run", [True, False])
+def test_a_source_whose_cont_has_failed_once_is_judged_at_the_next(cast, does_the_target_run, style):
+    _, here, _ = two_paths(cast)
+    source = cast.qemu(style(here))
+    assert source.writes("A", 0)
+    target = cast.target(style(here), "-S")
+    assert source.migrates_to(target)
+    was_kept_out = "error" in source.qmp("cont")
+    if not was_kept_out:
+        pytest.skip("this QEMU's paused target takes no lock")
+    if does_the_target_run:
+        assert target.qmp("cont") == {} and target.writes("B", 0)
+    target.quit()
+    if does_the_target_run:
+        assert "error" in source.qmp("cont")
+    else:
+        wait_until(lambda: source.qmp("cont") == {}, "the target's locks to go")
+        assert source.writes("B", 0)
+    assert peek(here) == b"B"
