@@ -201,10 +201,13 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
 }
 
 // A migration's target opens the image while its source holds it. Only QEMU locks the byte for
-// reading too; other programs may wait their turn through any number of writers.
+// reading too; other programs may wait their turn through any number of writers. If the image was
+// free, only its next holder can pass for the source.
 Migration migration_of(const Opening& opening) {
   if (!opening.file.locks->holds_exactly(opening.id(), qemu_reads)) return {};
-  return {.source = opening.handle->token().opened_during};
+  const Token& token = opening.handle->token();
+  const bool is_early = token.opened_during == Tenure{} && token.program == Program::incoming_guest;
+  return {.source = is_early ? token.opened_before : token.opened_during};
 }
 
 // A paused target on this host has only this lock. Its source would get it too, and keep it when

@@ -215,6 +215,7 @@ void Handle::note_opened() {
   user_->token.opened_during = image_->writers_tenure();
   const LeaseRecord& lease = image_->lease_holder().basis();
   HostSession& session = image_->context().session;
+  user_->token.opened_before = Tenure{lease.tenure.value + 1};
   user_->token.handoffs_at_open = lease.handoffs;
   user_->token.is_too_late = is_too_late_to_arrive(lease, image_->context().registry,
                                                    session.self(), session.beat_interval());

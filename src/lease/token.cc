@@ -214,6 +214,7 @@ Token having_reopened(Token token, const Token& earlier) {
   if (!guard("reopened_disk_remembers")) return token;
   if (token.program == Program::unknown) token.program = earlier.program;
   token.opened_during = earlier.opened_during;
+  token.opened_before = earlier.opened_before;
   token.handoffs_at_open = earlier.handoffs_at_open;
   token.is_too_late = earlier.is_too_late;
   token.has_let_go = earlier.has_let_go;

@@ -50,6 +50,7 @@ struct Token {
   Program program = Program::unknown;
   Lineage lineage;
   Tenure opened_during;  // of the writer, on any host, that held the file then; 0 if none did
+  Tenure opened_before;  // the next to begin after that
 
   // What it has seen.
   Stage stage = Stage::fresh;
@@ -114,6 +115,7 @@ struct Token {
     codec(self.is_guests);
     codec(self.program, self.has_written, self.may_only_read);
     codec(self.seeks, self.own_cancellation, self.owes_a_cancellation, self.is_overtaken);
+    codec(self.opened_before);
   }
 };
 

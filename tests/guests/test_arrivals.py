@@ -42,6 +42,51 @@ def test_a_guest_that_connects_while_reads_fail_is_judged_all_the_same(cast, is_
     assert early.ask("disk.writes(b'C')") == (is_patient and not is_written)
 
 
+def paused_target(cast, disk):
+    """As under libvirt, it takes the image only at `cont`."""
+    target = cast.target(disk, "-S")
+    late = [{"capability": "late-block-activate", "state": True}]
+    assert target.qmp("migrate-set-capabilities", capabilities=late) == {}
+    return target
+
+
+@styles
+@pytest.mark.parametrize("writer", ["source", "another"])
+@pytest.mark.parametrize("has_arrived_paused", [False, True])
+def test_a_target_that_found_its_image_free_is_refused_after_a_second_holder(cast, has_arrived_paused, writer, style):
+    _, here, there = two_paths(cast)
+    if has_arrived_paused:
+        first, source = cast.qemu(style(here)), paused_target(cast, style(here))
+        assert first.migrates_to(source)
+        first.quit()
+    target = paused_target(cast, style(there))
+    if not has_arrived_paused:
+        source = cast.qemu(style(here))
+    assert source.qmp("cont") == {} and source.writes("A", 0)
+    assert source.migrates_to(target)
+    if writer == "another":
+        source.quit()
+        source = cast.qemu(style(here))
+    assert source.qmp("cont") == {} and source.writes("B", 0)
+    source.quit()
+    assert "error" in target.qmp("cont")
+    assert peek(here) == b"B"
+
+
+@styles
+@pytest.mark.parametrize("format, is_local, is_restarted", [
+    ("raw", False, False), ("qcow2", False, False), ("qcow2", True, False), ("raw", False, True)])
+def test_but_it_takes_over_from_the_first(cast, format, is_local, is_restarted, style):
+    lab, here, there = two_paths(cast, format)
+    target = paused_target(cast, style(here if is_local else there, format))
+    source = cast.qemu(style(here, format))
+    assert source.writes("A", 0)
+    for host in lab.hosts if is_restarted else ():
+        host.kill_daemon(RESTART).start()
+    assert source.writes("B", 0) and source.migrates_to(target)
+    assert target.qmp("cont") == {} and target.reads("B", 0) and target.writes("C", 0)
+
+
 @styles
 @pytest.mark.parametrize("does_the_target_run", [True, False])
 def test_a_source_whose_cont_has_failed_once_is_judged_at_the_next(cast, does_the_target_run, style):
