@@ -199,6 +199,29 @@ def test_hook_fails_a_migration_off_a_fenced_host_until_the_guest_is_resumed(mak
     wait_for_progress(second)
 
 
+def test_so_it_does_if_the_disk_was_moved_onto_the_volume_after_the_domain_had_started(make_site):
+    site = make_site("file", mount_options=["--subtype", "glusterfs"])
+    first, second = site.hosts
+    local, xml = site.lab.directory / "local", site.xml(first)
+    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", local, "512M"], check=True)
+    xml.write_text(re.sub("<source pool=[^>]*>", f"<source file='{local}'/>", xml.read_text())
+                   .replace("type='volume'", "type='file'"))
+    first.virsh("create", xml)
+    wait_for_progress(first)
+    wait_until(lambda: "atsfs:hosts" in first.virsh("dumpxml", "guest"), "the mark")
+    first.virsh("blockcopy", "guest", "vda", site.volume / "disk", "--format", "qcow2", "--reuse-external",
+                "--wait", "--pivot")
+    first.virsh("suspend", "guest")
+    site.lab.atsfs("evict", second.host.mount, first.host.name)
+    first.host.wait_for_rejoin()
+    assert "a guest that lost it" in first.attempt(*site.migration(first, second, "--live")).stderr
+    site.lab.atsfs("resume", first.host.mount)
+    first.virsh("resume", "guest")
+    wait_for_progress(first)
+    first.virsh(*site.migration(first, second, "--live"))
+    wait_for_progress(second)
+
+
 def test_hook_fails_the_migration_of_a_guest_that_runs_elsewhere_and_ends_it_if_asked(make_site):
     site = make_site("file", mount_options=["--subtype", "glusterfs"])
     first, second = site.hosts
