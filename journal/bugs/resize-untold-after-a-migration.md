@@ -14,4 +14,4 @@ show every target a false size, then or later, would now and then let its guest 
 
 **Cost.** None.
 
-**Attacks.** Of seven orders of a pause, a resize and a migration, six went as is said here. A guest that was paused and resized in mid-migration once failed a write at its target, which was not followed up.
+**Attacks.** Of seven orders of a pause, a resize and a migration, six went as is said here. A guest that was paused and resized in mid-migration once failed a write at its target, which is [a bug of its own](resize-in-a-migration.md).

@@ -46,3 +46,20 @@ def test_the_left_over_target_of_a_paused_guest_is_not_cleared_by_a_second_migra
     target.qmp("cont")
     wait_until(lambda: target.export()["state"] not in ("connected", "idle"), "the export to judge its guest", 120)
     expect(target.export()["state"] != "serving", "it was served a disk that its source had gone on to write")
+
+
+@known_issue("any change after a hand-over counts as another guest's use, though it alters no byte")
+def test_a_guest_that_is_resized_while_it_is_paused_in_a_migration_keeps_its_disk(cast):
+    fleet = cast.fleet(cast.lab())
+    host, peer = fleet.lab.hosts
+    image = fleet.create_image(VHOST)
+    source, target = fleet.wake(host, VHOST), fleet.target(peer, VHOST)
+    target.status()
+    source.begin_migration(target, 1000)
+    source.wait_for_migration("active")
+    source.qmp("stop")
+    wait_until(lambda: source.export()["state"] == "released", "the hand-over")
+    os.truncate(image, GiB)
+    source.qmp("cont")
+    wait_until(lambda: source.export()["state"] != "released", "the export to judge its guest")
+    expect(source.export()["state"] == "serving", "a guest that nobody had overtaken was refused")
