@@ -331,10 +331,14 @@ Task<Status> truncate_as_told(Request request, Opening& opening, uint64_t size) 
 // A GETATTR comes just before each open, but the kernel may have dropped its answer.
 Task<Status> renew_unused_root(Request request) {
   Filesystem& filesystem = request.filesystem;
-  auto is_due = [&] {
-    return !filesystem.nodes.at(request.inode).is_current() &&
-           filesystem.files.openings_on(request.inode, request.file()).empty();
+  // One that only reads has placed no write, and has none undone.
+  auto is_unused = [&] {
+    return std::ranges::none_of(
+        filesystem.files.openings_on(request.inode, request.file()), [](const Opening* other) {
+          return other->handle->token().is_open_for_writing || other->handle->is_suspended();
+        });
   };
+  auto is_due = [&] { return !filesystem.nodes.at(request.inode).is_current() && is_unused(); };
   if (request.connection.is_the_mount() || !is_due()) co_return ok();
   const std::shared_ptr<Volume> volume = co_await request.volume();
   CO_ASSIGN(const Attributes found, co_await volume->attributes(request.file()));
@@ -342,16 +346,19 @@ Task<Status> renew_unused_root(Request request) {
   const Node& node = filesystem.nodes.at(request.inode);
   if (!is_due()) co_return ok();
   if (node.has_shrunk() && guard("shrunk_root_is_seen_to_have_its_size")) {
+    const uint64_t lags_begun = node.lags_begun;
+    // This waits for every earlier notice, which may be of a greater size.
+    if (!co_await filesystem.size_refresher.raise(request.inode, size)) co_return ok();
     const bool has_it =
         co_await filesystem.size_refresher.lower(request.inode, size, patience_with_a_root);
-    if (!has_it || node.saved.size != size || !is_due()) co_return ok();
+    if (!has_it || node.saved.size != size || node.lags_begun != lags_begun || !is_due())
+      co_return ok();
   }
   if (node.told > size) co_return ok();
   if (size > 0 && !co_await filesystem.size_refresher.raise(request.inode, size)) co_return ok();
   if (is_due() && !request.connection.stopping && guard("first_open_renews_a_root"))
     filesystem.nodes.renew(request.inode, size);
-  if (node.is_current() && filesystem.files.openings_on(request.inode, request.file()).empty())
-    filesystem.nodes.end_lag(request.inode);
+  if (node.is_current() && is_unused()) filesystem.nodes.end_lag(request.inode);
   co_return ok();
 }
 

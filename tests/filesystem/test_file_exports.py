@@ -530,3 +530,16 @@ def test_on_the_oldest_kernel(new_lab, tmp_path):
             os.pwrite(descriptor, b"grown", 5 * MiB)
         host.wait_until(f'[ "$(file-call 7 read aio {5 * MiB} 5 direct)" = grown ]')
         host.run("exec 7<&-; atsfs unexport /mnt/disk && [ ! -e /tmp/file ]")
+
+
+@pytest.mark.parametrize("resizer", [0, 1], ids=["same host", "peer"])
+def test_a_reader_of_an_export_does_not_make_a_new_descriptor_old(new_lab, resizer):
+    lab = new_lab(hosts=2)
+    file, image = export(lab, lab.hosts[0], size=4 * MiB), lab.hosts[resizer].mount / "disk"
+    with opened(file, os.O_RDONLY):
+        for size in (8 * MiB, MiB, 5 * MiB, 0):
+            os.truncate(image, size)
+            run("truncate", "-s", "3M", file)
+            os.truncate(image, size)
+            run("bash", "-c", f"printf last >> {file}")
+            assert image.read_bytes()[size:] == b"last"
