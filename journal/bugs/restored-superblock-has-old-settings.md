@@ -25,3 +25,7 @@ more reads, and a change of settings a few commands. After such a restore no dae
 Garbage in the note, a change that was killed at each step, a reformat, a grow and an older program's changes kept no host out. An unreadable note does not stop a mount. Four faults
 were found in 2fd0883d. `check` took the note for a damaged root page of `/` and warned after every `upgrade`, and a repair erased it. After a restore with the same settings, the next change
 could keep every host out. A `grow` after a restore hid it. And with sector 0 damaged, a note that an older program had left behind outranked the sound copy.
+
+All four are mended: the checker does not read that root page, a change first brings the note down to the version of a sector 0 that has lost nothing, a grow is refused while sector 0 has
+gone back, and the copy outranks the note. The last four tests of `tests/check/test_restored_superblock.py` show one each. Nobody has attacked those mends. An older program still
+knows nothing of the note: its `check` warns of it, its repair erases it, and its `upgrade` or `grow` after a restore does what ours did.

@@ -34,6 +34,17 @@ Task<Status> require_latest_settings(Device& device, const Geometry& geometry) {
   co_return note.later ? has_gone_back() : ok();
 }
 
+Task<Status> prepare_note_for_a_change(HostSession& session) {
+  const Geometry& geometry = session.geometry();
+  CO_ASSIGN(const SettingsNote note, co_await read_settings_note(session.device(), geometry));
+  if (note.later) co_return has_gone_back();
+  if (note.version == 0) co_return ok();
+  CO_ASSIGN(const SectorBytes first, co_await read_or_zeros(session.device(), superblock_address));
+  CO_ASSIGN(const auto original, decode<Superblock>(first, geometry, superblock_address));
+  if (original.stamp.version >= note.version) co_return ok();
+  co_return co_await note_settings(session);
+}
+
 // Whoever writes it last has looked at sector 0 afterwards.
 Task<Status> note_settings(HostSession& session) {
   const Geometry& geometry = session.geometry();

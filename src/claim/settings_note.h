@@ -2,8 +2,7 @@
 // changed, far from the start of the LUN.
 //
 // - It is written after sector 0, and has the version which that had then. So only a superblock
-// that
-//   has gone back is behind it.
+//   that has gone back is behind it.
 // - A volume may have none, and one that cannot be read counts as none.
 #pragma once
 
@@ -19,10 +18,14 @@ Task<Status> require_latest_settings(Device& device, const Geometry& geometry);
 // Likewise; otherwise it brings the note up to date.
 Task<Status> note_settings(HostSession& session);
 
+// Likewise. A sector 0 that has gone back and lost nothing would seem to have lost a setting at its
+// next change, so the note is brought down to its version.
+Task<Status> prepare_note_for_a_change(HostSession& session);
+
 // It looks first, since the change could hide a going back. One that fails may have been made.
 template <typename T>
 Task<Result<T>> with_a_note(HostSession& session, Task<Result<T>> change) {
-  CO_TRY(co_await require_latest_settings(session.device(), session.geometry()));
+  CO_TRY(co_await prepare_note_for_a_change(session));
   Result<T> result = co_await change;
   const Status noted = co_await note_settings(session);
   if (result) CO_TRY(noted);

@@ -564,7 +564,13 @@ Task<Status> Volume::outwait_earlier_lives() { return parts_->membership.outwait
 
 Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(std::move(host)); }
 
-Task<Result<uint64_t>> Volume::grow() { return grow_volume(parts_->session); }
+// It raises the version of sector 0, which would hide that this has gone back.
+Task<Result<uint64_t>> Volume::grow() {
+  HostSession& session = parts_->session;
+  if (parts_->uses_the_settings_note)
+    CO_TRY(co_await require_latest_settings(session.device(), session.geometry()));
+  co_return co_await grow_volume(session);
+}
 
 Task<Status> Volume::record_drain_verdict(std::string model, bool drains) {
   return parts_->noted(atsfs::record_drain_verdict(parts_->session, std::move(model), drains));

@@ -71,3 +71,60 @@ def test_nor_does_a_host_that_is_mounted(make_lab):
     lab.atsfs("grow", host.mount, check=False)  # which reads it at once
     (host.mount / "image").write_text("data")  # the old grace has another pace, which would fence it
     assert "grace has changed" not in host.log_text()
+
+
+def read_sector(lab, sector):
+    with stranger_on(lab.url) as stranger:
+        return stranger.read(sector)
+
+
+def write_sector(lab, sector, data):
+    with stranger_on(lab.url) as stranger:
+        stranger.write(sector, data, fua=True)
+
+
+def stale_window(lab):
+    return lab.json("status", lab.url)["volume"]["stale_window_seconds"]
+
+
+def test_the_note_is_not_taken_for_a_damaged_root_page(make_lab):
+    lab = make_lab(hosts=0, size="1G", stale_window="30s")
+    backup = read_sector(lab, 0)
+    lab.atsfs("upgrade", lab.url, "--stale-window", "1h")
+    said = lab.atsfs("check", lab.url)
+    assert "warning" not in said.stdout + said.stderr
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    write_sector(lab, 0, backup)
+    assert stale_window(lab) == 3600
+
+
+def test_a_change_after_a_harmless_restore_keeps_nobody_out(make_lab):
+    lab = make_lab(hosts=0, size="1G", stale_window="120s")
+    backup = read_sector(lab, 0)
+    for window in ("1h", "120s") * 2:
+        lab.atsfs("upgrade", lab.url, "--stale-window", window)
+    write_sector(lab, 0, backup)
+    lab.atsfs("upgrade", lab.add_host().mount, "--stale-window", "5m")
+    lab.add_host()
+    assert stale_window(lab) == 300
+
+
+def test_a_grow_does_not_hide_a_restore(make_lab):
+    lab = make_lab(hosts=1, size="1G", stale_window="30s", format_options=["--max-size", "8G"])
+    restore_after_a_change(lab, loses_the_copy=False)
+    lab.san.grow("2G")
+    assert "older than the volume's settings" in lab.atsfs("grow", lab.hosts[0].mount, check=False).stderr
+    assert stale_window(lab) == 3600
+
+
+def test_a_stale_note_does_not_outrank_a_sound_copy(make_lab):
+    lab = make_lab(hosts=0, size="1G")
+    place = lab.json("inspect", lab.url, "root", "/")["records"][0]["sector"]
+    lab.atsfs("upgrade", lab.url, "--stale-window", "30s")
+    note = read_sector(lab, place)
+    lab.atsfs("upgrade", lab.url, "--stale-window", "1h")
+    assert read_sector(lab, place) != note
+    write_sector(lab, place, note)  # as an older program leaves it
+    write_sector(lab, 0, bytes(512))
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    assert stale_window(lab) == 3600

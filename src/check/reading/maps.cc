@@ -123,6 +123,11 @@ Task<Status> add_spoilt_roots(const Reader& reader, int copy, FileIndex first, u
 
 Task<Result<Root>> read_root(const Reader& reader, FileId file, bool must_exist, Records records) {
   Root root{{.address = root_address(reader.geometry(), file.index), .mirror = Mirror::lost}};
+  if (file.index == root_directory.index) {  // its place has the note of the settings
+    root.page.file = file;
+    root.mirror = Mirror::intact;
+    co_return root;
+  }
   std::array<uint8_t, page_bytes> first, second;
   for (int read = 0; read < max_reads && root.mirror == Mirror::lost; ++read) {
     CO_TRY(co_await read_sectors(reader.device(), root.address.copies[0], first));
@@ -148,6 +153,7 @@ Task<Result<Root>> read_root(const Reader& reader, FileId file, bool must_exist,
 }
 
 Task<Result<std::optional<RootPage>>> read_latest_root(const Reader& reader, FileIndex index) {
+  if (index == root_directory.index) co_return std::nullopt;
   const PageAddress address = root_address(reader.geometry(), index);
   std::array<uint8_t, page_bytes> first, second;
   CO_TRY(co_await read_sectors(reader.device(), address.copies[0], first));

@@ -136,7 +136,9 @@ Task<Result<Reader>> Reader::with_noted_settings() const {
   const SettingsNote note = judge_settings_note(noted, first_sector, geometry());
   Reader reader = *this;
   reader.noted_version_ = note.version;
-  if (!note.later) co_return reader;
+  // With sector 0 damaged we go by the copy, which every change reaches before the note.
+  if (!note.later || !decode<Superblock>(first_sector, geometry(), superblock_address))
+    co_return reader;
   Superblock& next = reader.volume_.superblock;
   reader.outdated_deadlines_ = next.deadlines();
   next.set_deadlines(note.later->deadlines());
