@@ -572,6 +572,8 @@ def test_a_cache_that_is_lost_without_its_notice_takes_no_write_with_it(mounted,
     if status != 0:  # with no FUA a heartbeat can be lost too, and that is noticed
         assert without_guard and "gone back in time" in host.log(), output
         host.wait_for_log("joined in slot", times=2)
-    host.stop()
+        host.attempt("kill $daemon; wait $daemon")  # it may have ended by itself, as on an older copy
+    else:
+        host.stop()
     stored = hashlib.md5((lab.add_host().mount / "image").read_bytes()).hexdigest()
     assert (stored == host.run("md5sum /tmp/data").split()[0]) == (not without_guard)
