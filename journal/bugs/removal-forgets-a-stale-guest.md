@@ -15,5 +15,6 @@ can be renamed under any guest, as on every filesystem. The target of another fi
 
 **Cost.** Availability: a host's word is by one bit in 32, so while it has stopped guests, other files that it was writing when it was fenced can be refused too. `--forget-lost-guests` ends that.
 
-**Attacks.** Plain files that a host had open as it was stopped or fenced were removed at once, and an image a second after its stopped guest was killed. But a peer's `rm` takes the lease before it is refused,
-so the suspended guest can no longer be resumed. An `rm` on the guest's own host does no such harm.
+**Attacks.** Plain files that a host had open as it was stopped or fenced were removed at once, and an image a second after its stopped guest was killed. But a peer's `rm` took the lease before it was refused,
+so the suspended guest could no longer be resumed. Now it first looks at the lease without taking it, if any host says that it has a stopped guest with that file's bit.
+The test is `test_a_peers_removal_that_is_refused_leaves_the_guest_its_resume`. Nobody has attacked that.

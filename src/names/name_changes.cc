@@ -5,6 +5,15 @@
 #include "names/attributes.h"
 
 namespace atsfs {
+namespace {
+
+bool may_have_a_stopped_guest(const Registry& registry, FileId file) {
+  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
+    return peer.is_live() && (peer.record.bulletin.stopped_on & bit_of_file(file));
+  });
+}
+
+}  // namespace
 
 InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now) {
   ownership.mode &= 07777;
@@ -186,6 +195,13 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     co_return kind == FileKind::directory ? fail(not_a_directory())
                                           : fail(Code::is_directory, "a directory");
   }
+  // To take the lease would cost such a guest its resume, even if we then refuse.
+  if (kind == FileKind::regular && may_have_a_stopped_guest(context_.registry, named.id)) {
+    const auto records = co_await read_file(session_, named.id);
+    if (failed_with(records, Code::stale)) co_return false;
+    CO_TRY(records);
+    CO_TRY(co_await outwait_lost_guests(named.id, records->lease));
+  }
   attempt.outgoing = std::make_unique<Handle>(images_.get(named.id));
   Status status =
       co_await attempt.outgoing->image().hold_for_removal(attempt.outgoing->user(), kind);
@@ -196,18 +212,20 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     if (!owner || owner->id != named.id) co_return false;
   }
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
-  if (status && kind == FileKind::regular) status = co_await outwait_lost_guests(*attempt.outgoing);
+  if (status && kind == FileKind::regular) {
+    const LeaseRecord lease = attempt.outgoing->image().lease_holder().basis();
+    status = co_await outwait_lost_guests(named.id, lease);
+  }
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
   co_return true;
 }
 
 // Only this file's lease keeps such a guest from being migrated to whatever gets its name.
-Task<Status> NameChanges::outwait_lost_guests(Handle& outgoing) {
-  const LeaseRecord lease = outgoing.image().lease_holder().basis();
+Task<Status> NameChanges::outwait_lost_guests(FileId file, LeaseRecord lease) {
   Registry& registry = context_.registry;
   const Duration deadline = context_.deadline(wait_for_a_guests_end);
-  while (const auto host = find_living_guest(lease, outgoing.id(), registry, context_.geometry())) {
+  while (const auto host = find_living_guest(lease, file, registry, context_.geometry())) {
     if (context_.has_passed(deadline)) {
       co_return fail(Code::busy,
                      "a guest that lost this file may still live on {}. Run 'atsfs resume' there, "

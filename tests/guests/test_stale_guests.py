@@ -366,6 +366,19 @@ def test_nor_is_it_removed_or_renamed_over_while_its_host_says_that_it_lives(cas
     wait_until(lambda: replace().returncode == 0, "the removal", 60)
 
 
+def test_a_peers_removal_that_is_refused_leaves_the_guest_its_resume(cast):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    writing(cast.qemu(blockdev(here)))
+    fence(lab, host)
+    slot = host.state()["slot"]
+    wait_until(lambda: lab.json("inspect", lab.url, "slot", slot)["records"][0]["fields"]["bulletin"]["stopped_on"],
+               "the host to say so", 60)
+    newcomer = lab.add_host()  # which has read that as it joined
+    assert "busy" in run("rm", newcomer.mount / there.name, check=False, timeout=120).stderr
+    lab.atsfs("resume", host.mount)
+
+
 @pytest.fixture(params=["a passed descriptor", "a passed descriptor, no locks", "another name", "another name, -drive"])
 def disguised_target(request, cast, tmp_path, monkeypatch):
     """Starts a target whose open of that image does not come from QEMU's executable."""
