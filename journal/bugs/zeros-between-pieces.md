@@ -9,7 +9,7 @@ Broken: that ordinary programs get no wrong answer. Fixed. Found by reading, wit
 **Fix.** A write that begins beyond the end, just where one that is under way will end, waits for that one and fails with it (`grow_in_turn`, in
 src/fuse/changes.cc). It holds no range lock meanwhile, so it gets `EBUSY` if a truncate through another inode has come between. Such writes keep the kernel's order from the reading threads to there, QEMU's too. It goes for appends through
 two inodes as well, so that the second leaves no gap if the first fails. A piece that comes only after the one before it has failed is still made: the whole call
-fails then, and the kernel truncates the file.
+fails then, and the kernel truncates the file, [though not always far enough](failed-piece-leaves-zeros.md).
 
 **Test.** `test_no_piece_of_an_asynchronous_write_overtakes_one_that_waits`, in `tests/filesystem/test_several_inodes.py`, sees the size move without the fix.
 

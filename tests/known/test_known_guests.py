@@ -1,15 +1,16 @@
 """Open bugs of guests on the mount: stale ones that are let in."""
 
 import shutil
+import struct
 import time
 
 import pytest
 from bare_qemu import blockdev, vhost
-from cast import comes_true, create, name_successor, peek
+from cast import NAMED_QEMU, comes_true, create, name_successor, peek
 
 from known_issues import expect, known_issue
 from lab_host import remove_witness
-from mounted import MiB, run
+from mounted import NOBODY, MiB, run
 from processes import wait_until
 
 
@@ -160,6 +161,26 @@ def test_a_host_that_has_lost_its_witness_too_does_not_vouch_for_its_guests(cast
     if stale.migrates_to(target) and comes_true(lambda: target.status() == "running", 10):
         target.writes("C", MiB)
     expect(peek(there, MiB) == b"B", "it overwrote what a later guest had flushed")
+
+
+@known_issue("a stranger's segment may have replaced the witness")
+def test_a_user_who_takes_the_witnesss_key_stops_no_migration(cast):
+    lab = cast.lab()
+    host, (here, there) = lab.hosts[0], images(lab)
+    [segment] = struct.unpack_from("i", (host.run_directory / "lock").read_bytes(), 16)
+    with open("/proc/sysvipc/shm") as table:
+        [key] = [int(row[0]) for row in map(str.split, table) if row[1] == str(segment)]
+    lost = writing(cast.qemu(blockdev(here)))
+    host.stop()
+    lost.kill()
+    remove_witness(host.run_directory)  # a reboot
+    shutil.rmtree(host.run_directory)
+    user = cast.program(lab.directory, name=NAMED_QEMU, user=NOBODY)
+    taken = user.ask(f"libc.shmget({key}, 16, 0o1666)")
+    cast.callback(run, "ipcrm", "-m", str(taken), check=False)
+    host.start()
+    writing(cast.qemu(blockdev(there)), "B").quit()
+    expect(comes_true(lambda: cast.target(blockdev(there)).status() == "inmigrate", 15), "a rightful target is refused")
 
 
 @known_issue("it looks like a source that has only read, or like a left-over target")
