@@ -70,4 +70,6 @@ def writes_after_sixteen_paths_have_gone(cast):
 @known_issue("removed paths keep their places until a new one works")
 def test_sixteen_paths_can_all_go_and_come_back(cast):
     """One time in eight, a path goes while another still seems to work, and so gives up its place."""
-    expect(all(writes_after_sixteen_paths_have_gone(cast) for _ in range(4)), "a write hangs")
+    for _ in range(4):
+        with cast:  # which ends this try's emulated host
+            expect(writes_after_sixteen_paths_have_gone(cast), "a write hangs")
