@@ -20,4 +20,4 @@ disk when it goes on after a save or a failed migration; if it has not, it loses
 
 **Attacks.** It held in [random histories](source-that-had-not-written.md) with `-drive`, `-blockdev` and `auto-read-only`, raw and qcow2, and with late
 activation. Its own tests pass with QEMU 10.0 too. But after two migrations in a row, with the first source still alive and no write in between, both sides of the
-second could write.
+second could write. That is [fixed](another-writer-hides-going-on.md).

@@ -413,7 +413,7 @@ Task<Status> LeaseHolder::note_running_on() {
 
 Task<Status> LeaseHolder::note_running_on(Token guests, std::function<void(uint32_t)> tell) {
   auto step = co_await steps_.acquire();
-  if (context_.closing || users_.is_written_by_other_than(guests.process)) co_return ok();
+  if (context_.closing) co_return ok();
   co_return co_await lease_.note_running_on(guests, std::move(tell));
 }
 

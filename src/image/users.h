@@ -70,11 +70,6 @@ class Users {
   bool need_writer() const {
     return any_has(Access::exclusive) || std::ranges::any_of(users_, &User::has_changed);
   }
-  bool is_written_by_other_than(Process process) const {
-    return std::ranges::any_of(users_, [=](const User& user) {
-      return user.has_changed && user.token.process != process;
-    });
-  }
   void forget_changes() {
     for (User& user : users_) user.forget_changes();
   }

@@ -740,6 +740,24 @@ def test_but_the_other_user_of_a_shared_disk_keeps_it(cast):
     assert other.reads("C", MiB) and other.writes("D", MiB) and target.reads("D", MiB)
 
 
+@pytest.mark.parametrize("where", ["here", "there"])
+@pytest.mark.parametrize("writer", ["its source", "another guest"])
+def test_a_source_refuses_its_target_although_another_qemu_of_its_host_has_written(cast, writer, where):
+    lab = cast.lab()
+    here, there = images(lab)
+    disk = blockdev(here, locking="off")
+    other = writing(cast.qemu(disk))
+    source = arrived(cast, lab, other, disk, here) if writer == "its source" else cast.qemu(disk)
+    if where == "there":
+        name_successor(lab, there)
+    target = cast.target(blockdev(there if where == "there" else here, locking="off"), "-S")
+    assert source.migrates_to(target)
+    source.qmp("cont")
+    writing(source, "B")
+    target.qmp("cont")
+    assert not target.writes("C", MiB) and peek(here, MiB) == b"B"
+
+
 def test_a_source_that_began_under_a_writer_does_not_overwrite_its_target_on_one_host(cast):
     lab = cast.lab(hosts=1)
     here, = images(lab)
