@@ -9,7 +9,7 @@ write. The left-over target overwrote that.
 
 **Fix.** Traces of QEMU 7.2 and 10.0, with `-drive` and `-blockdev`, raw and qcow2, show one seek to the end at the open, one at an arrival, and one
 each time that a source goes on. So a token counts them, through restarts and reopenings. Any beyond the first, or the second under `-incoming`,
-cancels the targets in the lease, without taking it. It does not if that guest would be refused itself, or if another guest than its own source holds
+cancels the targets in the lease, without taking it. It does not if that guest would be refused itself, or if a guest on another host, other than its own source, holds
 the image. The same code now serves a holder that was fenced. Any QEMU with `-incoming` that has neither locked nor written is judged by
 cancellations, but not by its own.
 
@@ -30,4 +30,5 @@ with each version, refused no rightful guest and let no stale one write. Guests 
 
 Two things were found. A guest that has arrived and not yet written loses its disk when another QEMU goes on that has only read it, even on another host and
 even if that has it open read-only. That worked before. And a source's seek was passed over while the earlier source of a migration within its host still lived
-and held the lease, so its left-over target overwrote a flushed write, as it did before.
+and held the lease, so its left-over target overwrote a flushed write, as it did before. [The second](another-writer-hides-going-on.md) is fixed, and so is
+[the first](reader-that-goes-on.md) for a QEMU that may only read. [The rest](unwritten-shared-disk.md) is open.

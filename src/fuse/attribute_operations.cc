@@ -46,8 +46,9 @@ bool shows_a_guest_running_on(Opening& seeking) {
       token.has_run || seeking.file.locks->holds_exactly(seeking.id(), qemu_reads);
   const bool is_one_more = !has_locks && is_alone_in_its_process(seeking) &&
                            seeking.handle->count_seek() && guard("seeks_are_counted");
-  return token.access == Access::none && (token.has_changed || is_one_more) &&
-         guard("seek_shows_a_source_running_on");
+  // A reader has no part in the writer's migrations.
+  const bool may_write = token.has_changed || (is_one_more && token.was_open_for_writing);
+  return token.access == Access::none && may_write && guard("seek_shows_a_source_running_on");
 }
 
 // It cannot be migrated again until it has been continued, which this fails. So does a lock.

@@ -179,7 +179,7 @@ void Handle::give_to_a_guest() {
 }
 
 void Handle::open_for_writing() {
-  user_->amend([](Token& next) { next.is_open_for_writing = true; });
+  user_->amend([](Token& next) { next.is_open_for_writing = next.was_open_for_writing = true; });
 }
 
 Task<Status> Handle::open_as_backing_file() {

@@ -217,6 +217,7 @@ Token having_reopened(Token token, const Token& earlier) {
   token.opened_before = earlier.opened_before;
   token.handoffs_at_open = earlier.handoffs_at_open;
   token.is_too_late = earlier.is_too_late;
+  token.was_open_for_writing |= earlier.was_open_for_writing;
   token.has_let_go = earlier.has_let_go;
   token.has_run = earlier.has_run;
   token.has_written = earlier.has_written;

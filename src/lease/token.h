@@ -73,6 +73,7 @@ struct Token {
 
   // For a migration with no locks.
   bool is_open_for_writing = false;
+  bool was_open_for_writing = false;       // ever, which outlasts a reopening
   bool is_guests = false;                  // whose memory holds what it has read
   uint32_t handoffs_at_open = UINT32_MAX;  // as the lease record counts them, once it is open
   bool has_let_go = false;                 // because the successor asked. It never writes again.
@@ -112,7 +113,7 @@ struct Token {
           self.takes_turns, self.has_lock, self.was_fenced, self.has_run, self.has_handed_over,
           self.seen_at_hand_over);
     codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
-    codec(self.is_guests);
+    codec(self.is_guests, self.was_open_for_writing);
     codec(self.program, self.has_written, self.may_only_read);
     codec(self.seeks, self.own_cancellation, self.owes_a_cancellation, self.is_overtaken);
     codec(self.opened_before);

@@ -758,6 +758,23 @@ def test_a_source_refuses_its_target_although_another_qemu_of_its_host_has_writt
     assert not target.writes("C", MiB) and peek(here, MiB) == b"B"
 
 
+@pytest.mark.parametrize("where", ["here", "there"])
+@with_and_without_locks
+def test_a_guest_keeps_its_disk_when_one_that_may_only_read_it_is_saved(cast, locking, where):
+    lab = cast.lab()
+    here, there = images(lab)
+    first = writing(cast.qemu(blockdev(here, locking="off")))
+    only_reads = ",read-only=on,force-share=on"
+    reader = cast.qemu(blockdev(here if where == "here" else there, locking=locking, more=only_reads))
+    guest = arrived(cast, lab, first, blockdev(there, locking="off"), there)
+    first.quit()
+    wait_until_free(lab, here)
+    assert not reader.qmp("migrate", uri="exec:cat >/dev/null")
+    wait_until(lambda: reader.status() == "postmigrate", "the save", 120)
+    assert not reader.qmp("cont")
+    assert guest.reads("A", MiB) and guest.writes("B", MiB)
+
+
 def test_a_source_that_began_under_a_writer_does_not_overwrite_its_target_on_one_host(cast):
     lab = cast.lab(hosts=1)
     here, = images(lab)

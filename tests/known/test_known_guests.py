@@ -196,6 +196,23 @@ def test_a_standby_keeps_a_shared_disk_when_the_other_guest_is_started_again(cas
     expect(standby.reads("B", MiB) and standby.writes("C", MiB), "the standby has lost its disk")
 
 
+@known_issue("it looks like the left-over target of the guest that goes on")
+def test_a_guest_keeps_an_unwritten_shared_disk_when_one_on_another_host_is_saved(cast):
+    lab = cast.lab()
+    here, there = images(lab)
+    lab.wait_for_release("disk")
+    other, first = (cast.qemu(blockdev(here, locking="off")) for _ in range(2))
+    guest = cast.target(blockdev(there, locking="off"))
+    assert first.migrates_to(guest)
+    wait_until(lambda: guest.status() == "running", "the target to run", 120)
+    first.quit()
+    assert guest.reads("\0", 0) and not other.qmp("migrate", uri="exec:cat >/dev/null")
+    wait_until(lambda: other.status() == "postmigrate", "the save", 120)
+    assert not other.qmp("cont")
+    other.quit()
+    expect(guest.writes("B", MiB), "the guest has lost its disk")
+
+
 @known_issue("nothing tells a left-over QEMU's target from that of the image's holder")
 def test_a_left_over_target_cannot_be_migrated_over_a_guest_that_runs(cast):
     lab = cast.lab(hosts=3)
