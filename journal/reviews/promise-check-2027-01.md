@@ -194,3 +194,61 @@ Each but for the table above. The counts leave out the history checker, which ju
 
 Kernel devices; libvirt and its hook; a restart into another version; `qualify`; a lost reservation, and a LUN that is cloned or rolled back; an export's owner; `--end-taken`; floods, bounds on memory,
 and hostile guests or arrays. Most known issues lie there, or need a sequence that these clients do not make.
+
+## A fourth time, with libvirt and kernel devices
+
+The same list was checked on new seeds at 654e6b81 (150001 to 150033) and at 651cfc69 (from 150102). **Three bugs broke promises: one known issue, one new, and one that may be either.**
+No run showed a lost fsynced write, a wrong byte, a block in two files or a fenced host's write landing. The machine's load was 100 to 250 on 32 cores.
+
+| Checker | Seeds | Recorded calls | Faults |
+|---|---|---|---|
+| The one written from the documents: 10 labs, 6 green | 150001 to 150007, 150102, 150104, 150105 | 569,867, and 2.1 million requests of busy guests | 1,002 |
+| The history checker: 6 runs, 4 green | 150011 to 150013, 150111, and 2 at each commit | 372,488 | 63 |
+| Real QEMU guests: 2 labs, both green | 150021, 150121 | 852,112 synced blocks | 82 |
+| Real libvirt with our hook: 4 labs, all green | 150022, 150023, 150122, 150123 | 29 migrations | 76 |
+| An emulated host on a kernel device with two paths: 3 labs, all green | 150032, 150033, 150132 | 6,912 synced blocks | 48 |
+| Copies, rights and repair: 2 labs, both green | 150031, 150131 | 4,345 | 46 |
+
+One lab (150001) had 48 hosts, 6,000 images, 200 TiB and a stall of 90 s with writes queued. The first checker made every kind of call behind its known bugs. Its migrating guests
+now run under an executable with QEMU's name, and its judges are unchanged. The last four are new, and not in this repository; they use the tests' own labs and guests.
+Those for real QEMU and for rights went red, as they should, when given false expectations.
+
+### Broken at 654e6b81 and 651cfc69
+
+| Promise | What was seen | Times | Seeds |
+|---|---|---|---|
+| A guest is resumed with all of its disks or none | One that closed a disk while `atsfs resume` ran was called resumed. Its other disks worked, and each open of that one got `EIO`. A script shows it each time, also at c1c193b | 9 opens | 150004 |
+| A rightful target gets the image | Its open got `EBUSY` for a left-over QEMU, on a host that had come back with an old run directory. The record shows one there only of another image, which is more than the known issue says. The cause was not established | 2 | 150007, 150102 |
+| A write that waits for space holds up nothing else (known) | On the mount it held up its file's fsync, for up to 7.4 s | 4 | 150004, 150104, 2 |
+
+Both histories of seed 2, on a volume that was 99.5% full, also said that a host "saved nothing" for 129 s. That is [the checker's own](../bugs/history-counts-a-wait-after-its-end.md):
+the load had ended, and a socket's write waited for space. The checker allows for that with `--exports`, and not with `--migrating-guests`.
+
+### Held at 654e6b81 and 651cfc69
+
+Each but for the table above. The counts leave out the history checker, which judged 116,676 reads, 72 fences and 98 migrations.
+
+| Promise | What was judged |
+|---|---|
+| Fsynced and closed data survives; no read shows another file's bytes; holes read as zeros; a peer's read lags by at most 2 s | 150,545 reads and 2.2 million cells of busy guests; 10 real guests' disks after every host and the array had crashed |
+| No block is in two files; the reserve is zeros | 39,627 blocks of maps and 9,317 of the reserve |
+| A fenced host's writes never land, and its handles fail | 285 drained keys; 56 late writes, up to 90 s old; 368 fenced handles |
+| So too on a kernel device, whose fsynced writes a peer reads | 12 takeovers of a host that was stalled, cut off or paused |
+| Many hosts grow at once | 40 of 48 in one second; 29,404 first writes |
+| One writer; a target reads all that its source wrote; a stale guest is refused; a name lets in nobody else | 8,143 leases; 323 migrations; 215 stale guests; 161 tries by a third host |
+| So too with real QEMU: raw, qcow2, a file export, a socket, and no locks | 193 migrations and 64 cancelled ones; 78 sources and 193 third hosts refused |
+| So too under libvirt, whose hook exports disks and resumes domains | 29 migrations; 29 third hosts refused; 10 resumes |
+| Takeovers keep both deadlines, and a dead host is reclaimed in time | 48 takeovers; 16 deaths, of which the slowest took 122 s with a window of 120 |
+| A stall, a reset or a failed path costs only time; others are not delayed | 2,455 errors judged; 12 foreign resets; the slowest bystander took 2.8 s |
+| A guest that a peer has touched is not resumed; caps hold | 13 verdicts; 20 capped seconds |
+| `ENOSPC` means full | 2 fills to 99%, besides the history checker's |
+| Names, attributes and sizes are durable and seen elsewhere | 1,536 lookups, 588 attributes and 16,181 sizes |
+| Appends land at the true end; locks exclude | 7,788 appends; 4,679 locks, 2,067 of them on QEMU's bytes |
+| Each call takes effect once across a restart; a killed host mounts again | 21,408 steps, 440 of them across one; 541 returns |
+| Copies are whole and of one moment; owners and modes hold | 1,005 copies, and 166 that were refused or killed; 2,376 opens |
+| `check` raises no false alarm; a crash needs no repair; a repair keeps fsynced data | 27 checks in use and 12 at rest; 4 repairs, each of 25 random sectors of metadata. No file had to be set aside |
+
+### Not checked at 654e6b81 and 651cfc69
+
+Any later commit. Timed fencing; upgrades and mixed versions; `qualify`; the refusals of `format`, of a second mount and of a repair; a lost reservation, and a LUN that is cloned or rolled back;
+backing images, mappings and `syncfs`; an export's owner; `--end-taken`; a socket under libvirt; a restart on a kernel device; floods, bounds on memory, and hostile guests or arrays.
