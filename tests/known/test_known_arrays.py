@@ -39,6 +39,14 @@ def test_timed_fencing_keeps_out_a_write_that_is_later_than_it_allows():
     expect(done.returncode == 0, done.stderr)
 
 
+@pytest.mark.compute
+@known_issue("each write waits for the release by itself, one after another")
+def test_writes_that_wait_for_a_handoff_are_refused_together():
+    done = run(program("atsfs-sim"), "seeds", "--seed", "34042266", check=False)
+    assert done.returncode in (0, BROKEN_PROMISE), done.stderr
+    expect(done.returncode == 0, done.stderr)
+
+
 @known_issue("only heartbeats date the LUN")
 def test_a_rollback_to_just_after_the_last_heartbeat_is_noticed(cast):
     lab = cast.lab(hosts=1, cache="protected", grace="100s")
