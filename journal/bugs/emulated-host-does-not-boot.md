@@ -20,4 +20,5 @@ The test boots a host five times. We did not trace the three in QEMU's source.
 
 **Cost.** The guide's daemons no longer run on two processors at once; those of the other tests do. Beside other work the story took 740 of its 1,500 s.
 
-**Attacks.** None yet.
+**Attacks.** Read by someone else, and not run. The test is as strict: the same steps, checks and limits. A daemon takes one worker for each four
+processors, so by default it had none with three either. The hosts are slower, which leaves the time limit less room on a busy machine.

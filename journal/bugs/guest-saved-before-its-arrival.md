@@ -15,4 +15,4 @@ answer yet.
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** Only read, and its test run. A size that changes meanwhile is saved at the next look.

@@ -14,4 +14,5 @@ reopening, which is not checked.
 
 **Cost.** The 5 s begin again after a restart.
 
-**Attacks.** None yet.
+**Attacks.** The case that first showed it now holds with a real QEMU, by `-blockdev` and by `-drive`. By reading, the check needs nothing
+that the record used to set before it, and a refused target is no longer recorded at all.

@@ -20,4 +20,5 @@ requests to be read before the join. To cover a takeover too, whoever takes a de
 
 **Cost.** For each name of such a request, three compare-and-writes and perhaps a heartbeat.
 
-**Attacks.** None yet.
+**Attacks.** Both symptoms of the first case are gone. The same fault was found in a change of attributes: a repeated `utimes` that had been
+committed was answered without telling the writer on another host, whose next write then left that time if its host died.

@@ -13,4 +13,5 @@ during its seek to the end. That was taken for a source that goes on, which refu
 
 **Cost.** The saved state has a new version.
 
-**Attacks.** None yet.
+**Attacks.** Only read, and its test run. A daemon that dies between counting a seek and noting its verdict would still count it twice, but
+nothing waits in between.

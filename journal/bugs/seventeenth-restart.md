@@ -14,4 +14,4 @@ request waits for the array would lift the bound from any that kills its daemon 
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** None: nothing was changed.
