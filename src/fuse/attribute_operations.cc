@@ -80,6 +80,8 @@ Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info in
     Handle& handle = *request.opening(info.fh).handle;
     const Status noted = co_await volume->note_running_on(handle);
     handle.note_cancellation(!noted);
+    // The source of a migration within this host has only now let go.
+    if (handle.token().has_let_go) CO_TRY(co_await refuse_old_source(request.opening(info.fh)));
     co_await request.filesystem.size_refresher.wait_for_notice(inode);
   }
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));

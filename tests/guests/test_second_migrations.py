@@ -32,6 +32,22 @@ def test_an_old_source_without_locks_is_neither_continued_nor_migrated_again(cas
     assert peek(third, MiB) == b"B"
 
 
+@pytest.mark.parametrize("way", [blockdev, drive])
+def test_nor_is_the_old_source_of_a_migration_within_a_host(cast, way):
+    lab = cast.lab()
+    here, there = images(lab)
+    stale = writing(cast.qemu(way(here, locking="off")))
+    guest = cast.target(way(here, locking="off"))
+    assert stale.migrates_to(guest)
+    wait_until(lambda: guest.status() == "running", "the target to run", 120)
+    writing(guest, "B").quit()
+    for _ in range(2):
+        assert "error" in stale.qmp("cont")
+    wait_until_free(lab, there)
+    assert not stale.migrates_to(cast.target(way(there, locking="off")))
+    assert peek(there, MiB) == b"B"
+
+
 def paused_arrival(cast, lab, here, there):
     """A source with no locks, and the target to which it has switched over."""
     source = writing(cast.qemu(blockdev(here, locking="off")))
