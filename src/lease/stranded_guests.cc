@@ -42,7 +42,10 @@ void strand_guest(LeaseRecord& lease, HostTag host, GuestsHold guest) {
   const bool has_gone_back =
       guest.known > lease.tenure ||
       (guest.is_writer && lease.last_holder != host && lease.last_held_in <= guest.known);
-  if (has_gone_back) return strand_guest(lease, {host, {}});
+  // The source of a left-over target may have written on in the very hold that it knows of.
+  const bool was_left_over =
+      !guest.is_writer && std::ranges::count(lease.stranded, Hold{host, left_over}) > 0;
+  if (has_gone_back || was_left_over) return strand_guest(lease, {host, {}});
   const bool was_the_last =
       guest.is_writer && lease.last_holder == host && lease.earlier_hold.tenure <= guest.known &&
       (guest.own == Tenure{} || !lease.carried_on.is_anothers(lease.last_held_in, guest.own));

@@ -8,7 +8,7 @@ from machines import VHOST
 from mounted import MiB
 from processes import wait_until
 from test_stale_guests import (WRITE, assert_is_refused_until_it_ends, bare_guest, images, is_listed_as_stranded,
-                               linux_guest, migrated, verdict, wait_until_free, writing)
+                               lease_of_the_image, linux_guest, migrated, verdict, wait_until_free, writing)
 
 
 def wait_until_listed(lab):
@@ -86,6 +86,25 @@ def test_but_the_guest_that_holds_the_image_migrates_on_beside_it(cast):
     migrated(cast, lab, guest, blockdev(here, locking="off"), here)
     left_over.kill()
     wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
+
+
+@pytest.mark.parametrize("fault", ["fence", "stop"])
+def test_a_left_over_target_stays_refused_when_its_host_comes_back(cast, fault):
+    lab = cast.lab(hosts=3)
+    host, (here, there, third) = lab.hosts[1], images(lab)
+    source, stale = paused_arrival(cast, lab, here, there)
+    source.qmp("cont")
+    writing(source, "B").quit()
+    wait_until_free(lab, third)
+    wait_until_listed(lab)
+    listed = lease_of_the_image(lab)["stranded"]
+    if fault == "fence":
+        fence(lab, host)
+    else:
+        host.stop()
+        host.start()
+    wait_until(lambda: lease_of_the_image(lab)["stranded"] != listed, "the host to list a stopped guest", 120)
+    assert_is_refused_until_it_ends(cast, lab, stale, third)
 
 
 def test_a_left_over_target_does_not_hide_a_guest_that_its_host_loses_later(cast):
