@@ -131,6 +131,20 @@ Task<Result<bool>> Image::has_overtaken(Token token) {
   co_return judge(token, finding(), Occasion::lease) != Verdict::go_on;
 }
 
+Task<Result<bool>> Image::is_only_cancelled(Token token) {
+  const std::optional<uint32_t> harmless = token.harmless_cancellation();
+  if (!harmless) co_return false;
+  CO_ASSIGN(const std::optional<View> seen, co_await view());
+  if (!seen && !try_read()) co_return fail(lease_is_changing());
+  const LeaseRecord& lease = seen ? seen->basis : lease_holder_.basis();
+  const bool has_rival = lease.writer && !lease.background && lease.last_holder != context_.host;
+  const Tenure written_in = has_rival ? lease.tenure
+                            : seen    ? seen->content->root().last_writers_tenure
+                                      : finding().last_written_in;
+  co_return written_in < token.opened_before&& writers_cancellation(lease) <= *harmless &&
+      *harmless < lease.last_cancellation;
+}
+
 Task<Status> Image::refresh() {
   CO_TRY(co_await session_.confirmed());
   if (lease_holder_.lease().is_held()) CO_TRY(co_await session_.vouch_for(session_.moment()));

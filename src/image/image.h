@@ -49,6 +49,8 @@ class Image : public std::enable_shared_from_this<Image> {
   // A guest that has this token, and no lease, is to be refused.
   bool has_moved_on(const Token& token, const View& view) const;
   Task<Result<bool>> has_overtaken(Token token);
+  // Its source has gone on, but nobody has written since: it is refused, yet its memory is true.
+  Task<Result<bool>> is_only_cancelled(Token token);
   // Just after a refresh: the tenure of the writer that is using the file, or 0.
   Tenure writers_tenure() const;
   // Under a lease, or just after a refresh.

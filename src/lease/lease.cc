@@ -303,7 +303,9 @@ Task<Status> Lease::note_running_on(Token guests, std::function<void(uint32_t)> 
     if (!is_generation(next, file_) || is_anothers || !may_run_on(guests, next, host_tag()))
       return Decision::leave;
     tell(next.handoffs + 1);
+    const uint32_t writers = writers_cancellation(next);
     cancel_for_good(next);
+    if (!is_ours(next)) next.cancelled_for = {writers + 1};
     return Decision::write;
   });
 }

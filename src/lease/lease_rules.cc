@@ -54,6 +54,10 @@ Obstacle name_in(const LeaseRecord& lease) {
 
 }  // namespace
 
+uint32_t writers_cancellation(const LeaseRecord& lease) {
+  return std::min(lease.last_cancellation, lease.cancelled_for.value - 1);
+}
+
 HostTag tag_of_host(const Geometry& geometry, std::string_view name) {
   return {uint32_t(hash_name(geometry, {}, name).value)};
 }

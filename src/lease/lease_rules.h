@@ -41,6 +41,10 @@ struct Obstacle {
   bool is_a_dead_sources_name = false;
 };
 
+// The last cancellation after which the file may have been written in the same tenure. A guest
+// whose host has no lease leaves that in `cancelled_for`, plus one; a tag is far above any count.
+uint32_t writers_cancellation(const LeaseRecord& lease);
+
 HostTag tag_of_host(const Geometry& geometry, std::string_view name);
 std::string name_of(const Registry& registry, const Geometry& geometry, HostTag host);
 

@@ -60,6 +60,11 @@ struct Volume::Parts {
   Task<Status> give_everything_back();
   Task<> tend_stranded_guests(std::map<FileId, GuestsHold> stopped, std::vector<Token> idle);
   Task<> find_overtaken_guests(std::vector<Token> idle);
+  bool is_found_overtaken(const Token& token) const {
+    return std::ranges::any_of(overtaken, [&](const Token& found) {
+      return found.process == token.process && found.file == token.file;
+    });
+  }
 
   HostSession session;
   Membership membership;
@@ -472,7 +477,12 @@ Task<> Volume::Parts::find_overtaken_guests(std::vector<Token> idle) {
     Result<bool> is_overtaken = true;
     const std::shared_ptr<Image> image = images.get(token.file);
     if (token.stage != Stage::superseded) is_overtaken = co_await image->has_overtaken(token);
-    const bool was_overtaken = std::ranges::count(overtaken, token) > 0;
+    if (is_overtaken.value_or(false)) {
+      const Result<bool> is_harmless = co_await image->is_only_cancelled(token);
+      is_overtaken = is_harmless;
+      if (is_harmless) is_overtaken = !*is_harmless;
+    }
+    const bool was_overtaken = is_found_overtaken(token);
     if (!is_overtaken.value_or(was_overtaken)) continue;
     found.push_back(token);
     if (was_overtaken) continue;
@@ -500,7 +510,9 @@ bool Volume::may_have_gone_back(Lineage since) const {
 }
 
 bool Volume::is_left_over(const Token& idle) const {
-  return idle.stage == Stage::superseded || std::ranges::count(parts_->overtaken, idle) > 0;
+  // A target may only have been cancelled.
+  return (idle.stage == Stage::superseded && !idle.harmless_cancellation()) ||
+         parts_->is_found_overtaken(idle);
 }
 
 void Volume::hurry() { parts_->context.is_hurried = true; }

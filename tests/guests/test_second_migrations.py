@@ -1,5 +1,7 @@
 """A QEMU that would be refused if it ran is not cleared by being migrated on."""
 
+import time
+
 import pytest
 from bare_qemu import blockdev, drive
 from cast import comes_true, create, fence, name_successor, peek
@@ -104,6 +106,55 @@ def test_a_left_over_target_stays_refused_when_its_host_comes_back(cast, fault):
         host.stop()
         host.start()
     wait_until(lambda: lease_of_the_image(lab)["stranded"] != listed, "the host to list a stopped guest", 120)
+    assert_is_refused_until_it_ends(cast, lab, stale, third)
+
+
+def test_a_target_is_listed_only_for_the_disks_that_its_source_may_have_written_since(cast):
+    def disks(image):
+        return [*blockdev(image, locking="off"), "-blockdev", "node-name=data,driver=raw,cache.direct=on,"
+                f"file.driver=file,file.filename={image.parent}/data,file.locking=off",
+                "-device", "virtio-blk-pci,drive=data"]
+
+    def target(*arguments):
+        for name in ("disk", "data"):
+            name_successor(lab, there.parent / name)
+        return cast.target(disks(there), *arguments)
+
+    lab = cast.lab()
+    here, there = images(lab)
+    create(here.parent / "data")
+    guest = writing(cast.qemu(disks(here)))
+    assert guest.migrates_to(target("-S"))
+    assert not guest.qmp("cont")
+    writing(guest)
+    wait_until_listed(lab)
+    time.sleep(3)  # for the other disk to be listed, if it is
+    assert guest.migrates_to(target())
+
+
+def test_nor_is_it_if_its_source_gave_the_disk_up_and_has_not_written_again(cast):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    guest = writing(cast.qemu(drive(here, locking="off")))
+    name_successor(lab, there)
+    assert guest.migrates_to(cast.target(drive(there, locking="off"), "-S"))
+    wait_until_free(lab, third)
+    assert not guest.qmp("cont")
+    time.sleep(3)  # for that target to be listed, if it is
+    name_successor(lab, third)
+    assert guest.migrates_to(cast.target(drive(third, locking="off")))
+
+
+def test_a_target_whose_source_had_not_written_is_listed_once_that_does(cast):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    source = cast.qemu(blockdev(here, locking="off"))
+    name_successor(lab, there)
+    stale = cast.target(blockdev(there, locking="off"), "-S")
+    assert source.migrates_to(stale)
+    source.qmp("cont")
+    writing(source, "B").quit()
+    wait_until_free(lab, third)
     assert_is_refused_until_it_ends(cast, lab, stale, third)
 
 

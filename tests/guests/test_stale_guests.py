@@ -613,7 +613,6 @@ def test_but_a_guest_that_never_writes_keeps_its_disk_through_failures_and_migra
     first.quit()
     wait_until_free(lab, here)
     assert not left_over.writes("C", MiB) and guest.reads("\0", 0)
-    left_over.kill()  # or no target starts while nobody holds the image
     last = cast.target(way(here, locking="off"))  # it waits through the next one's arrival
     guest = arrived(cast, lab, guest, way(third, locking="off"), third)
     name_successor(lab, here)
