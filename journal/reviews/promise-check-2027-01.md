@@ -213,6 +213,9 @@ One lab (150001) had 48 hosts, 6,000 images, 200 TiB and a stall of 90 s with wr
 now run under an executable with QEMU's name, and its judges are unchanged. The last four are new, and not in this repository; they use the tests' own labs and guests.
 Those for real QEMU and for rights went red, as they should, when given false expectations.
 
+Seven more runs at 651cfc69 were all green, and are in no count here: a second with 48 hosts and a stall of 90 s (150101), three other labs of the first checker (150103, 150106, 150107),
+two histories (150112, 150113) and a kernel device (150133).
+
 ### Broken at 654e6b81 and 651cfc69
 
 | Promise | What was seen | Times | Seeds |
