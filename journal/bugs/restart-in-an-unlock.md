@@ -26,4 +26,4 @@ which it had to wait anyway.
 **Attacks.** Both first cases pass. Eight processes on two hosts counted under `flock` and POSIX locks, ended by an unlock or by a close, through
 110 kills of the daemons: 13,108 turns, none lost, no error, and none took a second. With no restart they were no slower than before the fix.
 A `flock` that was closed while the daemon was down, or whose release was cut, did not reach a peer before a lease that took 3 s. That was
-one run of each, so the race is not ruled out.
+one run of each, so the race is not ruled out. The check of the promises held for 99 migrations through 98 restarts.
