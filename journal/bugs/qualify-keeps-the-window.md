@@ -12,7 +12,8 @@ warning names the sectors. On a blank LUN, and in `format`, it ends after two mi
 set is repeated likewise. A kernel path that has been removed ends the wait, with an error that names the sectors.
 
 **Test.** `Qualify.PutsTheDataBackAfterAnOutage` takes the array away for ten minutes, at commands throughout the run.
-Without the fix the data differs.
+It was not seen to fail without the fix. What did fail with the old programs, 3 times of 3, was a Python test with real processes
+and an outage of a second, which is not in this repository.
 
 **Cost.** The command can wait for ever. A second interrupt ends it, and the data is then lost as if it were killed.
 
