@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <ranges>
 
 #include "check/repair/planners.h"
 
@@ -21,6 +22,7 @@ class MapPlanner {
 
   Task<Status> run() {
     CO_TRY(co_await find_free_blocks());
+    find_restarted_hosts();
     std::vector<FileFate*> files;
     for (auto& [index, fate] : fates_) files.push_back(&fate);
     IndexedWork work = [&](uint64_t position) { return plan_file(*files[position]); };
@@ -50,12 +52,36 @@ class MapPlanner {
     co_return records_with_no_lease(root, file);
   }
 
-  // Or it never wrote a record: with its slot gone, nothing tells the two apart.
+  // A restarted daemon goes on with its predecessor's tenures and sequence in another ring, so
+  // blank places are to be expected there. That is no excuse if one wipe may have gone over both
+  // copies, which it cannot without going over the first copies of all rings.
+  void find_restarted_hosts() {
+    if (std::ranges::none_of(wreck_.journals | std::views::values,
+                             &SalvagedJournal::has_a_first_copy))
+      return;
+    for (const auto& [slot, journal] : wreck_.journals) {
+      for (const auto& [index, tenure] : journal.highest_tenures) {
+        if (!fates_.contains(index)) continue;
+        const Found<LeaseRecord>& lease = wreck_.catalog.at(index).lease;
+        if (lease && lease->record.tenure == tenure && lease->record.writer.slot != slot)
+          restarted_.insert(lease->record.writer);
+      }
+    }
+  }
+
+  bool is_incomplete(const SalvagedJournal& journal) const {
+    return journal.is_broken || (journal.may_lack_its_start && !restarted_.contains(journal.host));
+  }
+
+  // Or it never wrote a record: with its slot gone, nothing tells the two apart, unless an
+  // earlier life's page at the start of the ring shows that no wipe has gone over it.
   bool has_lost_its_journal(Incarnation host) const {
     const bool has_a_ring = host.slot.value < wreck_.geometry().host_slots;
     if (!host || !has_a_ring || wreck_.registry.slot(host.slot)) return false;
+    if (restarted_.contains(host)) return false;
     const auto journal = wreck_.journals.find(host.slot);
-    return journal == wreck_.journals.end() || journal->second.host.number < host.number;
+    if (journal == wreck_.journals.end()) return true;
+    return journal->second.host.number < host.number && !journal->second.has_first_place;
   }
 
   Unapplied records_under(const LeaseRecord& lease, FileFate& file) const {
@@ -67,7 +93,7 @@ class MapPlanner {
       const auto later = journal.records.upper_bound({file.id.index, lease.tenure});
       file.lost_data |= later != journal.records.end() && later->first.first == file.id.index;
       if (lease.writer != journal.host) continue;
-      file.lost_data |= journal.is_broken;
+      file.lost_data |= is_incomplete(journal);
       const auto found = journal.records.find({file.id.index, lease.tenure});
       if (found != journal.records.end()) result.records = found->second;
     }
@@ -86,7 +112,8 @@ class MapPlanner {
     };
     Unapplied result;
     for (const auto& [slot, journal] : wreck_.journals) {
-      file.lost_data |= journal.is_broken && !journal.was_replayed;  // that host may have held it
+      // That host may have held it.
+      file.lost_data |= is_incomplete(journal) && !journal.was_replayed;
       for (auto next = journal.records.lower_bound({file.id.index, first});
            next != journal.records.end() && next->first.first == file.id.index; ++next) {
         const Tenure tenure = next->first.second;
@@ -271,6 +298,7 @@ class MapPlanner {
   const BlockSet& to_give_up_;
   Plan& plan_;
   BlockSet claimed_, marked_free_, marked_used_;
+  std::set<Incarnation> restarted_;
 };
 
 }  // namespace

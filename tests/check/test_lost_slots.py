@@ -1,0 +1,169 @@
+"""What a repair makes of a dead writer's journal once the slot that held its tail is destroyed."""
+
+import os
+
+import pytest
+from lab_host import RESTART
+from qemu_io import QemuIo
+from test_after_a_repair import repair
+from test_repair_evidence import overwrite
+
+from known_issues import expect, known_issue
+from mounted import MiB, doomed, opened
+
+# In sectors, for the volume of small_lab(): docs/format.md.
+PAGE = 8
+RING = 128 * PAGE
+FIRST_COPY = 2056
+SECOND_COPY = FIRST_COPY + 2 * RING
+
+
+def small_lab(make_lab, hosts=1):
+    return make_lab(hosts=hosts, size="1G", stale_window="3s",
+                    format_options=["--max-hosts", "2", "--max-files", "64", "--journal-size", "1M"])
+
+
+def wipe(lab, first, end):
+    for sector in range(first, end, 2048):
+        overwrite(lab, sector, bytes(min(2048, end - sector) * 512))
+
+
+def wipe_slots(lab):
+    overwrite(lab, 0, bytes(MiB))
+
+
+def write_blocks(file, count):
+    """Each takes a page of the journal."""
+    for block in range(count):
+        os.pwrite(file, b"data", block * MiB)
+        os.fsync(file)
+
+
+def has_blocks(path, count):
+    with opened(path) as file:
+        return all(os.pread(file, 4, block * MiB) == b"data" for block in range(count))
+
+
+def repaired_image(lab):
+    repair(lab)
+    (image,) = lab.hosts[0].start().mount.rglob("*image")
+    return image
+
+
+@pytest.mark.parametrize("earlier_pages", [0, 40])
+@pytest.mark.parametrize("wiped_pages", [0, 4, 20, 128])
+def test_a_file_keeps_its_name_only_if_the_start_of_its_journal_is_there(make_lab, earlier_pages, wiped_pages):
+    lab = small_lab(make_lab)
+    host = lab.hosts[0]
+    if earlier_pages:
+        with opened(host.mount / "other") as file:
+            write_blocks(file, earlier_pages)
+        host.stop()
+        host.start()
+    with doomed(host.mount / "image") as file:
+        write_blocks(file, 10)
+        host.kill()
+    wipe_slots(lab)
+    wipe(lab, FIRST_COPY, SECOND_COPY + wiped_pages * PAGE)
+    image = repaired_image(lab)
+    if wiped_pages:
+        assert image.parent.name == "lost+found"
+    else:
+        assert image.name == "image" and has_blocks(image, 10)
+
+
+def test_a_ring_that_has_wrapped_has_lost_nothing(make_lab):
+    lab = small_lab(make_lab)
+    with doomed(lab.hosts[0].mount / "image") as file:
+        write_blocks(file, 150)
+        lab.hosts[0].kill()
+    wipe_slots(lab)
+    image = repaired_image(lab)
+    assert image.name == "image" and has_blocks(image, 150)
+
+
+def run(guest, command):
+    assert guest.ask(command) + guest.ask("flush") == ""
+
+
+def make_image(host):
+    with opened(host.mount / "image") as file:
+        write_blocks(file, 1)
+        os.ftruncate(file, 8 * MiB)
+    host.stop()
+    return host.start().mount / "image"
+
+
+@pytest.mark.parametrize("block", [None, 0, 5], ids=["idles", "overwrites", "allocates"])
+def test_a_sound_image_keeps_its_name_after_a_restart(make_lab, block):
+    lab = small_lab(make_lab)
+    host = lab.hosts[0]
+    with QemuIo(make_image(host), "raw", "on") as guest:
+        run(guest, "write -q -P 7 4k 4k")
+        host.kill_daemon(RESTART).start()
+        if block is not None:
+            run(guest, f"write -q -P 8 {block}M 4k")
+        host.kill()
+    wipe_slots(lab)
+    image = repaired_image(lab)
+    assert image.name == "image"
+    if block is not None:
+        assert image.read_bytes()[block * MiB] == 8
+
+
+def test_a_sound_image_keeps_its_name_after_an_earlier_repair(make_lab):
+    lab = small_lab(make_lab)
+    host = lab.hosts[0]
+    with QemuIo(make_image(host), "raw", "on") as guest:
+        run(guest, "read -q 0 4k")
+        host.kill()
+    overwrite(lab, 0, bytes(512))
+    repair(lab)
+    host.start().stop()
+    wipe_slots(lab)
+    assert repaired_image(lab).name == "image"
+
+
+@known_issue("a ring that was never written looks like a wiped one")
+def test_a_sound_image_keeps_its_name_if_its_host_has_never_written(make_lab):
+    lab = small_lab(make_lab, hosts=2)
+    first, second = lab.hosts
+    make_image(first)
+    first.stop()
+    with QemuIo(second.mount / "image", "raw", "on") as guest:
+        run(guest, "read -q 0 4k")
+        second.kill()
+    wipe_slots(lab)
+    expect(repaired_image(lab).name == "image", "it was set aside")
+
+
+def die_after_a_restart(host):
+    """The new daemon has the second ring."""
+    with QemuIo(make_image(host), "raw", "on") as guest:
+        run(guest, "write -q -P 7 4k 4k")
+        host.kill_daemon(RESTART).start()
+        for block in (5, 6, 7):
+            run(guest, f"write -q -P 8 {block}M 4k")
+        host.kill()
+
+
+@pytest.mark.parametrize("wiped_pages", [2, 128])
+def test_a_restart_does_not_excuse_one_wipe_over_both_copies(make_lab, wiped_pages):
+    lab = small_lab(make_lab)
+    die_after_a_restart(lab.hosts[0])
+    wipe_slots(lab)
+    wipe(lab, FIRST_COPY, SECOND_COPY)  # the predecessor's second copy still shows the restart
+    wipe(lab, SECOND_COPY + RING, SECOND_COPY + RING + wiped_pages * PAGE)
+    assert repaired_image(lab).parent.name == "lost+found"
+
+
+@known_issue("a restarted daemon's ring begins with blank places")
+@pytest.mark.parametrize("wiped_pages", [2, 128])
+def test_the_loss_of_the_first_pages_since_a_restart_is_not_silent(make_lab, wiped_pages):
+    lab = small_lab(make_lab)
+    die_after_a_restart(lab.hosts[0])
+    wipe_slots(lab)
+    for ring in (FIRST_COPY + RING, SECOND_COPY + RING):
+        wipe(lab, ring, ring + wiped_pages * PAGE)
+    image = repaired_image(lab)
+    expect(image.name != "image" or image.read_bytes()[5 * MiB] == 8, "a flushed write reads as zeros")
