@@ -11,4 +11,4 @@ remove it, and rename the copy.
 
 **Test.** `test_an_owners_copy_keeps_the_limit_of_what_it_replaces`, which is expected to fail.
 
-**Attacks.** None yet.
+**Attacks.** None: there is no fix to attack.

@@ -14,4 +14,4 @@ break the lease.
 
 **Cost.** One `fstat`.
 
-**Attacks.** None yet.
+**Attacks.** Only read, and the tests of `cp` run again, but for those that remove a guard.

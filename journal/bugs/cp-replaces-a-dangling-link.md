@@ -14,4 +14,4 @@ mounted.
 
 **Cost.** Such a copy must be repeated with the image's own name.
 
-**Attacks.** None yet.
+**Attacks.** Only read, and its test run again.

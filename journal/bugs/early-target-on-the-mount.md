@@ -18,4 +18,4 @@ one holder that writes, and a lock, just as for a target that was started before
 **Cost.** A field in a token, and so a new version of the saved state. A rightful target that is started before its source is refused if anything else
 takes the image first, as a resize does, or the freeing of discarded blocks. Its source can go on. A restore is refused if its disk is written twice after its QEMU has started.
 
-**Attacks.** None yet.
+**Attacks.** The first case passes. With QEMU's locks on, no rightful guest was refused: a start with `-S`, a save and `cont`, restores on either host after discards and changes of attributes, a storage migration by NBD, and a snapshot and a mirror in a QEMU that once had `-incoming`. These used libvirt's steps, but not libvirt. Short random runs of migrations and faults found nothing.

@@ -15,4 +15,4 @@ anyway. On another host the lease does the same.
 
 **Cost.** If two guests share a disk that neither has written, one cannot go on after a save or a failed migration until the other has ended.
 
-**Attacks.** None yet.
+**Attacks.** The first case passes, and so do chains of migrations within a host, some of them given up. The cost is real: of two guests that share an unwritten disk, one could not go on after a save, as it used to.

@@ -11,4 +11,4 @@ over two days at 1 GiB/s. Asking a thin array what is mapped would cover some LU
 
 **Test.** `test_format_refuses_a_lun_with_data_anywhere`, which is expected to fail.
 
-**Attacks.** None yet.
+**Attacks.** None: there is no fix to attack.

@@ -15,4 +15,4 @@ is not saved meanwhile, so to the next daemon the guest is new again.
 
 **Cost.** A QEMU that starts during an outage waits for its end, or is refused and must be started again.
 
-**Attacks.** None yet.
+**Attacks.** The first cases pass. While a guest waits, an unexport, a restart, a stop and its own end each take effect at once. A fresh guest runs after 1 s of read errors. After 15 s it is refused, where it used to run, as the cost says.

@@ -14,4 +14,4 @@ the image may live. If so, it fails the migration.
 
 **Cost.** A migration cannot copy a disk over an image whose lost guest may live, until `atsfs handoff --forget-lost-guests`.
 
-**Attacks.** None yet.
+**Attacks.** Only read, and its test run again. An ordinary migration does not reach the new code. `--copy-storage-all` was not tried under libvirt.

@@ -12,4 +12,4 @@ so a new host could go by settings that its peers do not have.
 
 **Test.** `test_a_host_mounts_by_the_copy_of_a_damaged_superblock`, which is expected to fail.
 
-**Attacks.** None yet.
+**Attacks.** None: there is no fix to attack.

@@ -17,4 +17,4 @@ and an outage of a second, which is not in this repository.
 
 **Cost.** The command can wait for ever. A second interrupt ends it, and the data is then lost as if it were killed.
 
-**Attacks.** None yet.
+**Attacks.** Only read, and its test run again.

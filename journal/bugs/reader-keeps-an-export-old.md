@@ -14,4 +14,4 @@ which descriptors have seen which size.
 
 **Cost.** One more notice to the kernel at the first open after a shrink.
 
-**Attacks.** None yet.
+**Attacks.** The first cases pass, and so do the tests of file exports. Those that remove a guard were not run.

@@ -19,4 +19,4 @@ that is away looks like one that is mistyped. A target's refusal could be told a
 
 **Cost.** Too little `--waiting-memory` on the command line now exits with 2, as other bad options do.
 
-**Attacks.** None yet.
+**Attacks.** Settings with two paths, any free port for metrics, no word on metrics, or the least `waiting-memory` are reloaded. A file with no `url` is now refused even if the daemon got that on its command line: give `atsfs restart` the mountpoint then.

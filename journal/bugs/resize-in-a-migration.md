@@ -14,4 +14,4 @@ from them, which takes a name; `atsfs handoff --name-only` keeps out QEMU's tool
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** None: there is no fix to attack.

@@ -15,4 +15,4 @@ table if a directory has overflowed. A region belongs to no file, and is left to
 
 **Cost.** Two more small reads for each file, and an eighth as much as the file table if a directory is large.
 
-**Attacks.** None yet.
+**Attacks.** `status` and `ls` ran 465 times each while two hosts made, renamed, locked and removed files and directories, and set attributes. Neither told of damage.

@@ -14,4 +14,4 @@ own inode must have been read, so that an array which fails every read still fai
 
 **Cost.** A few more reads for such an inode.
 
-**Attacks.** None yet.
+**Attacks.** Bursts in which every read fails gave no stand-in, in 32 tries. But as the fix first was, six failed reads of one inode gave a sound file a stand-in whose lookup then said ENOENT, and `rsync --delete` removed that file's backup.
