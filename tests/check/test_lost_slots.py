@@ -33,7 +33,7 @@ def wipe_slots(lab):
 
 
 def write_blocks(file, count):
-    """Each takes a page of the journal."""
+    """Each takes about two pages of the journal."""
     for block in range(count):
         os.pwrite(file, b"data", block * MiB)
         os.fsync(file)
@@ -50,14 +50,14 @@ def repaired_image(lab):
     return image
 
 
-@pytest.mark.parametrize("earlier_pages", [0, 40])
-@pytest.mark.parametrize("wiped_pages", [0, 4, 20, 128])
-def test_a_file_keeps_its_name_only_if_the_start_of_its_journal_is_there(make_lab, earlier_pages, wiped_pages):
+@pytest.mark.parametrize("earlier_blocks", [0, 40])
+@pytest.mark.parametrize("wiped_pages", [0, 4, 40, 128])  # 40 leave only the earlier life's
+def test_a_file_keeps_its_name_only_if_the_start_of_its_journal_is_there(make_lab, earlier_blocks, wiped_pages):
     lab = small_lab(make_lab)
     host = lab.hosts[0]
-    if earlier_pages:
+    if earlier_blocks:
         with opened(host.mount / "other") as file:
-            write_blocks(file, earlier_pages)
+            write_blocks(file, earlier_blocks)
         host.stop()
         host.start()
     with doomed(host.mount / "image") as file:
