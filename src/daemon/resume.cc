@@ -55,9 +55,18 @@ Task<Result<std::shared_ptr<Volume>>> joined_volume(Host& host) {
   }
 }
 
-Task<Status> lock_again(Host& host, Volume& volume, Handle& handle, const StoppedDisk& disk) {
+// The guest may have closed any of its disks during a wait, so nothing waits after that check.
+Task<Status> check_last(Host& host, Volume& volume, Handle& handle, const StoppedDisk& disk,
+                        Guest& guest) {
   CO_TRY(co_await check_welcome(volume, handle, host.locks(handle.id())));
-  co_return disk.lock_again ? co_await disk.lock_again() : ok();
+  if (disk.lock_again) CO_TRY(co_await disk.lock_again());
+  for (const StoppedDisk& other : guest.disks) {
+    const Status kept = other.check_kept ? other.check_kept() : ok();
+    if (kept) continue;
+    guest.refusal = {other.file, kept.error()};
+    co_return kept;
+  }
+  co_return ok();
 }
 
 // Nothing waits before Volume::resume() has the handles, so none can have been closed.
@@ -76,9 +85,10 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest, bool is_
   }
   const LastCheck is_welcome = [&](Handle& handle) {
     if (is_a_trial) return end_trial();
-    return lock_again(host, *volume, handle, *disk_of.at(&handle));
+    return check_last(host, *volume, handle, *disk_of.at(&handle), guest);
   };
-  guest.refusal = co_await volume->resume(std::move(handles), is_welcome, guest.refusal);
+  const auto refusal = co_await volume->resume(std::move(handles), is_welcome, guest.refusal);
+  if (!guest.refusal) guest.refusal = refusal;
   for (StoppedDisk& disk : guest.disks) {
     if (disk.settle && !guest.refusal) co_await disk.settle();
   }

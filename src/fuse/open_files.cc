@@ -363,6 +363,11 @@ bool OpenFiles::shares_a_live_opening(Process guest, FileId file) {
   return opening && !opening->handle->is_suspended() && !opening->handle->user().is_superseded();
 }
 
+bool OpenFiles::has_lost(Process guest, FileId file) {
+  return guest_files_.has(guest, file) && !shares_a_live_opening(guest, file) &&
+         !find_latest(guest, file);
+}
+
 void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
                                    std::function<Task<>(uint64_t)> settle) {
   for (auto& [id, file] : files_) {
@@ -378,6 +383,10 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
         if (resumed) resumed->file.changed.notify_all();
       };
       const Token& token = opening.handle->token();
+      auto check_kept = [this, guest = token.process, disk = id]() -> Status {
+        if (!has_lost(guest, disk)) return ok();
+        return fail(Code::superseded, "{}", lost_disk);
+      };
       const Tenure own = guest_files_.hold_on(token.process, id).value_or(GuestsHold{}).own;
       disks.push_back({.process = token.process,
                        .file = id,
@@ -385,6 +394,7 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
                        .hold = hold_of(token, own),
                        .attach = attach,
                        .lock_again = [&opening] { return lock_again(opening); },
+                       .check_kept = check_kept,
                        .settle = std::bind_front(settle, opening.node()),
                        .conclude = conclude});
     }
@@ -394,7 +404,7 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
   };
   for (const auto& [guest, files] : guest_files_.of_living_guests()) {
     for (FileId file : files) {
-      if (shares_a_live_opening(guest, file) || find_latest(guest, file)) continue;
+      if (!has_lost(guest, file)) continue;
       disks.push_back({.process = guest,
                        .file = file,
                        .is_suspended = false,

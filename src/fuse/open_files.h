@@ -176,6 +176,7 @@ class OpenFiles {
 
   void update_shared(Opening& opening, SharedOpening shared);
   bool shares_a_live_opening(Process guest, FileId file);
+  bool has_lost(Process guest, FileId file);
   void keep_hold(const OpenFile& file, const Token& guests, const Opening* except = nullptr);
   void keep_locks(FileId file);
   Task<> wake(Opening& opening);

@@ -54,6 +54,7 @@ struct StoppedDisk {
   // Readies it for a resume in `volume`, without waiting.
   std::function<Result<Handle*>(std::shared_ptr<Volume> volume)> attach;
   std::function<Task<Status>()> lock_again;  // the resume's last step; may be empty
+  std::function<Status()> check_kept;        // fails if its guest has closed it; may be empty
   std::function<Task<>()> settle;  // once it is awake, and before its guest goes on; may be empty
   std::function<void(const std::optional<Refusal>&)> conclude;  // may be empty
 };
