@@ -278,6 +278,12 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
   co_return co_await describe(file, inode.record());
 }
 
+Task<> FileAttributes::finish_time_change(FileId file) {
+  const Result<FileRecords> records = co_await read_file(session_, file);
+  if (records && has_foreign_writer(records->lease) && session_.has(Feature::handoffs))
+    (void)co_await tell_the_writer(file, records->lease.writer);
+}
+
 Task<Result<std::vector<Xattr>>> FileAttributes::read_xattrs(FileId file, Sector first,
                                                              uint32_t sectors) {
   if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());

@@ -37,6 +37,8 @@ class FileAttributes {
   Task<Result<Attributes>> describe(FileId file, InodeRecord inode);
   Task<Result<Attributes>> change(FileId file, AttributeChanges changes, CommitNote* note,
                                   Caller caller);
+  // What follows the commit of a time, if an earlier incarnation has made that.
+  Task<> finish_time_change(FileId file);
 
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);

@@ -7,6 +7,7 @@ from itertools import takewhile
 
 import pytest
 from lab_host import RESTART
+from test_replayed_names import cut_after_commit
 from test_restart import start_program  # noqa: F401
 
 from mounted import MiB, opened
@@ -113,9 +114,10 @@ def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):
     assert (peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file"
 
 
-def test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set(cast):
+@pytest.mark.parametrize("peer_restarts", [False, True])
+def test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set(cast, peer_restarts):
     lab = cast.lab(san_options={"audit": "all"})
-    host, peer = lab.hosts
+    peer, host = lab.hosts if peer_restarts else reversed(lab.hosts)
     writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
     written = (host.mount / "file").stat().st_mtime_ns
     wait_until(lambda: (peer.mount / "file").stat().st_mtime_ns == written, "the time of the write", 60)
@@ -123,7 +125,12 @@ def test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set(cast):
 
     def is_set_and_heard():
         """A writer that the machine starves is as good as stalled."""
-        os.utime(peer.mount / "file", ns=(LONG_AGO, LONG_AGO))
+        if peer_restarts:
+            caller = cut_after_commit(cast, lab, f"os.utime('file', ns=({LONG_AGO}, {LONG_AGO}))", "/file")
+            peer.start()
+            assert caller.answer() is None
+        else:
+            os.utime(peer.mount / "file", ns=(LONG_AGO, LONG_AGO))
         uses = [(event["host"], event["op"]) for event in lab.san.audit()
                 if any(first <= inode < first + count for first, count in event.get("ranges", ()))]
         return (host.name, "read") in takewhile((peer.name, "compare_and_write").__ne__, reversed(uses))
