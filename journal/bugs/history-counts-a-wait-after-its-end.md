@@ -8,7 +8,9 @@ A false alarm of the histories. Mended. Found by the check of the promises, with
 
 **Fix.** On a full volume with sockets a gap ends with the load, at the latest. A request that is never answered is still a violation.
 
-**Test.** That run. CI has none with both options.
+It showed again with `--hosts 6 --seed 2 --seconds 45 --fault-gap 2.5 --fill 0.995 --region-size 16M --migrating-guests 2 --file-exports 1`, since migrating guests have sockets too. They now count.
+
+**Test.** Those runs, which CI does not make. In `tests/history/checks/test_promises.py`, `wait_after_the_load_needs_a_socket` and the two stories after it raise the false alarm without the fix, and show that nothing more is forgiven.
 
 **Cost.** None.
 

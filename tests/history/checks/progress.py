@@ -173,11 +173,12 @@ def check_isolation(history):
 def check_progress(history):
     """Each host saves data whenever it is left alone, and again after its last fault."""
     settings, saved = history.settings, saves(history)
+    has_sockets = settings.exports or settings.migrating_guests
     for host in settings.names:
         times = sorted(time for _, time in saved[host])
         history.tally["fsyncs"] += len(times)
         for start, end in itertools.pairwise([settings.begin, *times, settings.end]):
-            if settings.fill and settings.exports:  # a socket's write waits until the inspector makes room
+            if settings.fill and has_sockets:  # their writes wait until the inspector makes room
                 end = min(end, max(start, settings.end))
             if history.untroubled_time(host, start, end) > settings.reclaim_deadline:
                 yield Violation("progress", f"{host} saved nothing from {start:.1f} to {end:.1f}")

@@ -500,6 +500,36 @@ def system_refuses_everything(story, falsified):
         story.wait(10)
 
 
+def save_until(story, end):
+    """Every host, every second. Then one more save of h0's takes two minutes."""
+    images = [story.holder(host) for host in story.settings.names]
+    while story.time < end:
+        for image in images:
+            image.save()
+        story.wait(1)
+    images[0].write(seconds=120)
+    for image in images:
+        image.do("fsync")
+
+
+@STORIES.of("progress", progress.check_progress)
+def wait_after_the_load_needs_a_socket(story, falsified):
+    story.settings.fill, story.settings.migrating_guests = 0.995, int(not falsified)
+    save_until(story, story.settings.end)
+
+
+@STORIES.of("progress", progress.check_progress)
+def wait_after_the_load_needs_a_full_volume(story, falsified):
+    story.settings.fill, story.settings.migrating_guests = 0 if falsified else 0.995, 1
+    save_until(story, story.settings.end)
+
+
+@STORIES.of("progress", progress.check_progress)
+def socket_excuses_no_wait_during_the_load(story, falsified):
+    story.settings.fill, story.settings.migrating_guests = 0.995, 1
+    save_until(story, story.settings.end - 100 * falsified)
+
+
 @STORIES.of("progress", progress.check_errors)
 def request_hangs(story, falsified):
     story.holder("h0").write(error="no answer" if falsified else "")
