@@ -15,3 +15,5 @@ A QEMU of which both the executable and the process are renamed is no QEMU to an
 **Cost.** A thread and a child for each process of the census that still lives, at each start until the next boot.
 
 **Attacks.** A start that took a census needed 0.14 s. Any user's process that takes QEMU's name counts, and so does a QEMU of another volume. No guest was missed, but no new disguise was tried.
+
+The check of the promises saw rightful targets refused with `EBUSY` after a host had come back with an older run directory, though its only earlier QEMU had another image. By reading, that is this rule: while any QEMU of the census lives, the host does not say on which images it has stopped guests, so it counts as having one on each whose lease lists it. The records of which images that QEMU had are what was lost. The README's known issue of left-over QEMUs now says so.
