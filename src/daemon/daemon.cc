@@ -261,7 +261,9 @@ bool Daemon::announce_stopped_guests() {
   for (const Token& token : idle) {
     if (!volume()->is_left_over(token)) continue;
     files.push_back(token.file);
-    stalest.try_emplace(token.file, GuestsHold{left_over});
+    const auto [listed, is_new] = stalest.try_emplace(token.file, GuestsHold{left_over});
+    if (!is_new && listed->second.known != left_over && !listed->second.is_writer)
+      listed->second = {};  // see strand_guest()
   }
   std::erase_if(volume()->stranded_guests(), [this](const Token& token) {
     // A socket's guest, whose program is unknown, may be served through another of its devices.

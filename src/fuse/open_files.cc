@@ -419,9 +419,10 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
 void OpenFiles::list_idle_guests(std::vector<Token>& idle) const {
   for (const auto& [id, file] : files_) {
     for (const Opening& opening : file.openings) {
-      if (opening.closing || opening.handle->is_suspended()) continue;
-      if (file.locks->holds_exactly(opening.id(), qemu_reads)) continue;
+      if (opening.closing || file.locks->holds_exactly(opening.id(), qemu_reads)) continue;
       const Token& token = opening.handle->token();
+      // A stopped guest is listed by its hold, in which a target's source may yet write on.
+      if (opening.handle->is_suspended() && !token.may_be_a_target()) continue;
       if (runs_a_guest(token.program) && opening.handle->user().reads_only_its_own() &&
           !token.needs_lease() && !token.has_handed_over && !token.has_let_go) {
         idle.push_back(token);

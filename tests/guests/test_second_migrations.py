@@ -109,6 +109,20 @@ def test_a_left_over_target_stays_refused_when_its_host_comes_back(cast, fault):
     assert_is_refused_until_it_ends(cast, lab, stale, third)
 
 
+def test_and_is_refused_if_the_fence_came_first(cast):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    source, stale = paused_arrival(cast, lab, here, there)
+    fence(lab, lab.hosts[1])
+    wait_until_listed(lab)
+    listed = lease_of_the_image(lab)["stranded"]
+    source.qmp("cont")
+    writing(source, "B").quit()
+    wait_until_free(lab, third)
+    assert comes_true(lambda: lease_of_the_image(lab)["stranded"] != listed, 60)
+    assert_is_refused_until_it_ends(cast, lab, stale, third)
+
+
 def test_a_target_is_listed_only_for_the_disks_that_its_source_may_have_written_since(cast):
     def disks(image):
         return [*blockdev(image, locking="off"), "-blockdev", "node-name=data,driver=raw,cache.direct=on,"

@@ -4,7 +4,7 @@ import os
 import time
 
 from bare_qemu import blockdev, vhost
-from cast import comes_true, fence, name_successor, peek
+from cast import comes_true, name_successor, peek
 from test_known_guests import images, wait_until_free, writing
 
 from imitation import pass_to_a_target
@@ -76,14 +76,15 @@ def overwrites(cast, stale, path):
 
 
 @known_issue("it is listed as a stopped guest, by the hold in which its source then writes on")
-def test_nor_is_a_target_whose_host_was_fenced_before_its_source_went_on(cast):
+def test_nor_is_a_target_whose_host_was_stopped_before_its_source_went_on(cast):
     lab = cast.lab(hosts=3)
     here, there, third = images(lab)
     source = writing(cast.qemu(blockdev(here, locking="off")))
     name_successor(lab, there)
     stale = cast.target(blockdev(there, locking="off"), "-S")
     assert source.migrates_to(stale)
-    fence(lab, lab.hosts[1])
+    lab.hosts[1].stop()
+    lab.hosts[1].start()
     source.qmp("cont")
     writing(source, "B").quit()
     wait_until_free(lab, third)
