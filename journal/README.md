@@ -163,6 +163,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with what a repair leaves behind](reviews/changed-tests-repair.md)
 - [The tests that changed with requests that a restart cuts, and with the guide's hosts](reviews/changed-tests-replayed-again.md)
 - [The tests and documents that changed with early targets and the operator's tools](reviews/changed-tests-arrivals-and-tools.md)
+- [The tests that changed with a lost cache and sixteen paths](reviews/changed-tests-last-mends.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)
 - [The third independent check](reviews/third-check.md)

@@ -14,4 +14,5 @@ same whether the other writer lives or has ended, and whether that is an earlier
 
 **Cost.** A QEMU that shares a disk and has not written it now also refuses the other's waiting target as it goes on, as one that has written already did.
 
-**Attacks.** None yet.
+**Attacks.** The first case passes, with `-drive` and `-blockdev`. After two migrations in a row, a first source that was continued neither wrote nor took the disk from the
+third QEMU, on either host, whether or not it had written. The cost is real: when a guest that shares the disk is saved, the other's waiting target ends at its arrival. Only QEMU 7.2 was tried.

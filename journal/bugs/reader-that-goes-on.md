@@ -14,4 +14,5 @@ seeks on a descriptor that may only read.
 
 **Cost.** One more field in a saved token, so the saved state has a new version. [A writer that has not written](unwritten-shared-disk.md) still does this.
 
-**Attacks.** None yet.
+**Attacks.** The first case passes. A source that has not written still refuses its left-over target: with `-drive`, `-blockdev` and `auto-read-only`, whether or not it
+had arrived by a migration, and with a restart of its daemon before it goes on. Only QEMU 7.2 was tried.

@@ -17,4 +17,5 @@ can be renamed under any guest, as on every filesystem. The target of another fi
 
 **Attacks.** Plain files that a host had open as it was stopped or fenced were removed at once, and an image a second after its stopped guest was killed. But a peer's `rm` took the lease before it was refused,
 so the suspended guest could no longer be resumed. Now it first looks at the lease without taking it, if any host says that it has a stopped guest with that file's bit.
-The test is `test_a_peers_removal_that_is_refused_leaves_the_guest_its_resume`. Nobody has attacked that.
+The test is `test_a_peers_removal_that_is_refused_leaves_the_guest_its_resume`. A peer's `mv` over the image was refused too and left the resume, 40 other files were removed beside the suspended guest,
+and the image was removed once that had ended. An `rm` in the moment after the host has rejoined, before its word has reached the peer, still succeeds.

@@ -27,5 +27,6 @@ were found in 2fd0883d. `check` took the note for a damaged root page of `/` and
 could keep every host out. A `grow` after a restore hid it. And with sector 0 damaged, a note that an older program had left behind outranked the sound copy.
 
 All four are mended: the checker does not read that root page, a change first brings the note down to the version of a sector 0 that has lost nothing, a grow is refused while sector 0 has
-gone back, and the copy outranks the note. The last four tests of `tests/check/test_restored_superblock.py` show one each. Nobody has attacked those mends. An older program still
+gone back, and the copy outranks the note. The last four tests of `tests/check/test_restored_superblock.py` show one each. The first cases pass. So do a grow and a change after a harmless restore, and repairs of the lease and the inode
+of `/`, which keep the note. But if the copy comes from a backup and sector 0 is damaged as well, a repair now takes the copy's older deadlines, as it did before there was a note. An older program still
 knows nothing of the note: its `check` warns of it, its repair erases it, and its `upgrade` or `grow` after a restore does what ours did.
