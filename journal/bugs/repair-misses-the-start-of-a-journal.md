@@ -1,6 +1,6 @@
 # A repair took the first page that was left for the start of a journal
 
-Fsynced writes read as zeros, and nothing said so. Fixed for one wipe, and **open** for three separate ones after a restart. Found by a tester of [that fix](repair-keeps-name-after-a-wiped-journal.md).
+Fsynced writes read as zeros, and nothing said so. **Fixed.** Found by a tester of [that fix](repair-keeps-name-after-a-wiped-journal.md).
 
 **How it showed.** A writer died. Zeros went over the slots, the first copy of its ring, and the first 4 pages of the second. The file kept its name, and had lost 2 of 10 MiB.
 
@@ -8,14 +8,13 @@ Fsynced writes read as zeros, and nothing said so. Fixed for one wipe, and **ope
 
 **Fix.** A run that begins above 0 is broken unless the place before it holds an intact page. That is one of the next lap, or of an earlier life.
 
-With that rule alone, a wipe of the slots set aside the images of every restarted daemon: it takes another ring, and begins there at its predecessor's sequence.
-So a life is excused if another ring has records of a tenure that it holds, and the first copy of any journal page is left. One wipe that reaches a second copy leaves none.
-If its slot and each copy of its first pages are destroyed separately, the loss is still silent. The roots' `applied_sequence` might narrow that, which has not been tried.
+A wipe of the slots alone then sets aside the images of a restarted daemon, which takes another ring and begins there at its predecessor's sequence.
+We excused such a daemon, and took that back: if its slot and each copy of its first pages were destroyed separately, the loss was silent again.
 
 **Test.** `test_a_file_keeps_its_name_only_if_the_start_of_its_journal_is_there`. Without the fix the file keeps it with 4 pages wiped.
-`test_a_restart_does_not_excuse_one_wipe_over_both_copies` bounds the excuse, and `test_the_loss_of_the_first_pages_since_a_restart_is_not_silent` expects the failure.
+`test_a_restart_does_not_excuse_one_wipe_over_both_copies` and `test_the_loss_of_the_first_pages_since_a_restart_is_not_silent` hold after a restart.
 
 **Cost.** If the slot is destroyed, files are [set aside needlessly](repair-sets-sound-images-aside.md) where the lost pages had been checkpointed,
-where a crash tore both copies of a page in a ring that had wrapped, or where a daemon was restarted and is not excused.
+where a crash tore both copies of a page in a ring that had wrapped, or where a daemon was restarted.
 
 **Attacks.** None yet.

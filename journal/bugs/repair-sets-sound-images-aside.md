@@ -1,6 +1,6 @@
 # A repair set sound images aside after a wipe of the slots alone
 
-No data is lost, but the guests are not resumed. Fixed for a ring that has been used and for a restart that the journals show, and **open** otherwise.
+No data is lost, but the guests are not resumed. Fixed for a ring that has been used, and **open** otherwise.
 Found by a tester of [that fix](repair-keeps-name-after-a-wiped-journal.md), which caused it.
 
 **How it showed.** The first MiB was wiped, and every journal was whole. A daemon had been restarted, and its guests had only overwritten since; or a lease still named a host
@@ -10,15 +10,13 @@ that had only opened the image, and died before an earlier repair. The images we
 
 **Fix.** It is not if its first place holds an intact page of an earlier life. A life that adopts nothing would have written over that, and so would a wipe from the start of the LUN.
 To trust any page of an earlier life would not do: a wipe can take a short life's pages and leave the end of a longer one's.
-A restarted daemon takes another ring, which may be new, so it is [excused](repair-misses-the-start-of-a-journal.md) as well.
+A restarted daemon takes another ring, which may be new, and to excuse it [hid a real loss](repair-misses-the-start-of-a-journal.md), so that was undone.
 
 What stays open has no rule for reading. A ring that was never written is zeros, as is a wiped one, and only the slot could have told them apart. The repair sets the file aside.
 
-**Test.** `test_a_sound_image_keeps_its_name_after_a_restart` and `test_a_sound_image_keeps_its_name_after_an_earlier_repair`. Without the fix it loses it.
-`test_a_sound_image_keeps_its_name_if_its_host_has_never_written` expects the failure.
+**Test.** `test_a_sound_image_keeps_its_name_after_an_earlier_repair`. Without the fix it loses it.
+`test_a_sound_image_keeps_its_name_if_its_host_has_never_written` and `test_a_sound_image_keeps_its_name_after_a_restart` expect the failure.
 
-**Cost.** If a restarted daemon's slot and each copy of all its pages are destroyed separately, the loss is silent again.
-The rings then hold the same bytes as if it had written none. That is [the known issue](journals-last-page.md), as with an intact slot, and
-`test_the_loss_of_the_first_pages_since_a_restart_is_not_silent` expects the failure.
+**Cost.** None.
 
 **Attacks.** None yet.

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <ranges>
 
 #include "check/repair/planners.h"
 
@@ -22,7 +21,6 @@ class MapPlanner {
 
   Task<Status> run() {
     CO_TRY(co_await find_free_blocks());
-    find_restarted_hosts();
     std::vector<FileFate*> files;
     for (auto& [index, fate] : fates_) files.push_back(&fate);
     IndexedWork work = [&](uint64_t position) { return plan_file(*files[position]); };
@@ -52,25 +50,9 @@ class MapPlanner {
     co_return records_with_no_lease(root, file);
   }
 
-  // A restarted daemon goes on with its predecessor's tenures and sequence in another ring, so
-  // blank places are to be expected there. That is no excuse if one wipe may have gone over both
-  // copies, which it cannot without going over the first copies of all rings.
-  void find_restarted_hosts() {
-    if (std::ranges::none_of(wreck_.journals | std::views::values,
-                             &SalvagedJournal::has_a_first_copy))
-      return;
-    for (const auto& [slot, journal] : wreck_.journals) {
-      for (const auto& [index, tenure] : journal.highest_tenures) {
-        if (!fates_.contains(index)) continue;
-        const Found<LeaseRecord>& lease = wreck_.catalog.at(index).lease;
-        if (lease && lease->record.tenure == tenure && lease->record.writer.slot != slot)
-          restarted_.insert(lease->record.writer);
-      }
-    }
-  }
-
-  bool is_incomplete(const SalvagedJournal& journal) const {
-    return journal.is_broken || (journal.may_lack_its_start && !restarted_.contains(journal.host));
+  // A restarted daemon begins in the middle of another ring, and that looks the same.
+  static bool is_incomplete(const SalvagedJournal& journal) {
+    return journal.is_broken || journal.may_lack_its_start;
   }
 
   // Or it never wrote a record: with its slot gone, nothing tells the two apart, unless an
@@ -78,7 +60,6 @@ class MapPlanner {
   bool has_lost_its_journal(Incarnation host) const {
     const bool has_a_ring = host.slot.value < wreck_.geometry().host_slots;
     if (!host || !has_a_ring || wreck_.registry.slot(host.slot)) return false;
-    if (restarted_.contains(host)) return false;
     const auto journal = wreck_.journals.find(host.slot);
     if (journal == wreck_.journals.end()) return true;
     return journal->second.host.number < host.number && !journal->second.has_first_place;
@@ -298,7 +279,6 @@ class MapPlanner {
   const BlockSet& to_give_up_;
   Plan& plan_;
   BlockSet claimed_, marked_free_, marked_used_;
-  std::set<Incarnation> restarted_;
 };
 
 }  // namespace

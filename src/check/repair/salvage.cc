@@ -14,7 +14,6 @@ struct Ring {
   std::map<uint32_t, Pages> lives;  // by the number of the incarnation that wrote them
   std::set<Sector> unreadable;      // in either copy, by the address of the first
   std::set<Sector> intact;          // likewise, whichever life wrote the page
-  bool has_a_first_copy = false;
 };
 
 Task<Result<Ring>> read_ring(const Reader& reader, SlotIndex slot) {
@@ -36,9 +35,7 @@ Task<Result<Ring>> read_ring(const Reader& reader, SlotIndex slot) {
       const auto page = decode_journal_page(bytes, geometry, host, sequence);
       if (failed_with(page, Code::unsupported)) co_return fail(page.error());
       if (!page || *page) ring.lives[host.number][sequence] = page.value_or(std::nullopt);
-      if (!page || !*page) continue;
-      ring.intact.insert(geometry.journal(slot, sequence));
-      ring.has_a_first_copy |= index % 2 == 0;
+      if (page && *page) ring.intact.insert(geometry.journal(slot, sequence));
     }
   }
   co_return ring;
@@ -72,7 +69,6 @@ SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
   journal.has_first_place = ring.intact.contains(geometry.journal(host.slot, {}));
   journal.may_lack_its_start = !tail && next.value > 0 &&
                                !ring.intact.contains(geometry.journal(host.slot, {next.value - 1}));
-  journal.has_a_first_copy = ring.has_a_first_copy;
   for (auto found = pages.lower_bound(next); found != pages.end(); ++found) {
     const auto& [sequence, page] = *found;
     if (sequence != next && sequence > durable_end && next >= durable_end) break;

@@ -13,7 +13,6 @@ struct SalvagedJournal {
   Incarnation host;
   bool is_broken = false;           // a page that was durable is missing, or the end cannot be read
   bool has_first_place = false;     // the ring begins with an intact page, of whichever life
-  bool has_a_first_copy = false;    // of any page in the ring
   bool may_lack_its_start = false;  // no tail is known, and no page lies before the first one found
   // A takeover has finished with it. Its records are never applied, and only show what an older
   // atsfs skipped for a damaged lease.
