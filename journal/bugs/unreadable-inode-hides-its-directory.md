@@ -1,6 +1,6 @@
 # One unreadable inode made its directory unlistable
 
-J3 was broken. Fixed, but the fix brought a wrong answer, which is open. Found by a tester of the operator's tools.
+J3 was broken. Fixed. Found by a tester of the operator's tools.
 
 **How it showed.** With a medium error on one inode, `readdir` gave EIO, so `ls`, rsync and a pool's refresh failed for
 every image there.
@@ -14,4 +14,5 @@ own inode must have been read, so that an array which fails every read still fai
 
 **Cost.** A few more reads for such an inode.
 
-**Attacks.** Bursts in which every read fails gave no stand-in, in 32 tries. But six failed reads of one inode gave a sound file a stand-in whose lookup then said ENOENT, and `rsync --delete` removed that file's backup.
+**Attacks.** Bursts in which every read fails gave no stand-in, in 32 tries. But as the fix first was, six failed reads of one inode gave a sound file a stand-in whose lookup then said ENOENT, and `rsync --delete` removed that file's backup.
+The error that passes is [mended](passing-error-deletes-a-backup.md).

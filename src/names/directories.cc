@@ -8,7 +8,7 @@ namespace {
 constexpr size_t parallel_inode_reads = 64;
 // A damaged inode has no name to show. To leave it out would tell a backup that the file has been
 // deleted, and to fail the listing would hide its neighbours. So it is listed under this and its
-// index, and a lookup of that name fails as the inode does.
+// index, and a lookup of that name fails, even if the inode can be read again by then.
 constexpr std::string_view stand_in = "atsfs-damaged-file-";
 
 Task<Status> load_inode(HostSession& session, FileIndex index) {
@@ -47,7 +47,11 @@ Task<Result<Named>> Directories::lookup(FileId directory, std::string name) {
   if (failed_with(named, Code::not_found) && name.starts_with(stand_in)) {
     FileIndex index;
     std::from_chars(name.data() + stand_in.size(), name.data() + name.size(), index.value);
-    if (index.value < session_.geometry().files) CO_TRY(co_await load_inode(session_, index));
+    if (index == FileIndex{} || index.value >= session_.geometry().files) co_return named;
+    Claim<InodeRecord> inode(session_, session_.geometry().inode(index));
+    CO_TRY(co_await inode.load());
+    if (inode.record().linked && inode.record().parent == directory)
+      co_return fail(Code::io, "{} stands for a file that is still there; list it again", name);
   }
   co_return named;
 }

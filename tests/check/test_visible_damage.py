@@ -65,3 +65,18 @@ def test_an_unreadable_inode_does_not_hide_its_neighbours(make_lab):
     assert stand_in.startswith("atsfs-damaged-file-") and good == "good"
     with pytest.raises(OSError, match="Input/output"):
         (mount / stand_in).stat()
+
+
+def test_a_passing_read_error_does_not_tell_a_backup_that_a_file_is_gone(make_lab):
+    lab = make_lab(hosts=1, size="1G")
+    mount = lab.hosts[0].mount
+    (mount / "image").write_text("data")
+    lab.san.fault("medium-error", op="read", sectors=f"{sector_of(lab, 'inode /image')}+1")
+    [stand_in] = os.listdir(mount)
+    lab.san.clear()
+    with pytest.raises(OSError, match="Input/output"):
+        (mount / stand_in).stat()
+    assert os.listdir(mount) == ["image"]
+    (mount / "image").unlink()
+    with pytest.raises(FileNotFoundError):
+        (mount / stand_in).stat()
