@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -97,6 +98,20 @@ def test_cp_does_not_replace_an_image_that_is_open_for_writing_with_no_lock(pair
         os.pwrite(running, b"own", 0)
     assert (here / "old").read_text() == "own"
     pair.atsfs("cp", "--force", here / "new", here / "old")
+
+
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_cp_leaves_no_lock_to_a_close_which_the_daemon_hears_of_late(here, tmp_path, is_refused):
+    new, old, trace = here / "new", here / "old", tmp_path / "trace"
+    new.write_text("new")
+    old.write_text("old")
+    with opened(old, os.O_RDWR if is_refused else os.O_RDONLY):
+        # The leak sanitizer does not work under a tracer.
+        copy = subprocess.run(["strace", "-o", trace, "-e", "fcntl", "-E", "LSAN_OPTIONS=detect_leaks=0",
+                               program("atsfs"), "cp", "--force", new, old])
+    assert (copy.returncode != 0) == is_refused
+    last_calls = dict(re.findall(r"fcntl\((\d+), F_OFD_SETLK, {l_type=(\w+)", trace.read_text()))
+    assert len(last_calls) >= 2 and set(last_calls.values()) == {"F_UNLCK"}
 
 
 @pytest.mark.parametrize("has_leases", [True, False])

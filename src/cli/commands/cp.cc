@@ -25,6 +25,21 @@ struct Options {
   bool force = false, progress = false;
 };
 
+// The kernel tells atsfs of a close only later, so locks that are left to that outlive the command.
+struct LockedFile : FileDescriptor {
+  using FileDescriptor::FileDescriptor;
+  LockedFile() = default;
+  LockedFile(LockedFile&&) = default;
+  LockedFile& operator=(LockedFile&& other) noexcept {
+    std::swap<FileDescriptor>(*this, other);
+    return *this;
+  }
+  ~LockedFile() {
+    flock all{.l_type = F_UNLCK};
+    if (*this) fcntl(number(), F_OFD_SETLK, &all);
+  }
+};
+
 // On atsfs this sees only the guests of this host. The lease stands for the others.
 bool has_writing_guest(int file) {
   flock writer{.l_type = F_WRLCK, .l_start = qemu_writes.first, .l_len = 1};
@@ -64,8 +79,8 @@ Status check_for_lost_guests(int file, const fs::path& path) {
 
 // Its guest would go on, and lose all that it wrote to a file that no longer has a name. On atsfs
 // none can start while the result is open.
-Result<FileDescriptor> hold_for_replacement(const fs::path& path) {
-  FileDescriptor file(open(path.c_str(), O_RDONLY));
+Result<LockedFile> hold_for_replacement(const fs::path& path) {
+  LockedFile file(open(path.c_str(), O_RDONLY));
   if (!file && errno == ENOENT) return file;
   if (!file) return fail_with_errno(Code::io, "cannot tell whether {} is in use", path.string());
   TRY(keep_writers_out(file.number(), path));
@@ -209,7 +224,8 @@ Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& pat
 }
 
 Result<int> run(const Options& options) {
-  int from = open(options.from.c_str(), O_RDONLY);
+  const LockedFile source(open(options.from.c_str(), O_RDONLY));
+  const int from = source.number();
   struct stat status;
   if (from < 0 || fstat(from, &status) != 0) {
     return fail_with_errno(Code::not_found, "cannot open {}", options.from);
@@ -229,7 +245,7 @@ Result<int> run(const Options& options) {
                 to.string());
   }
   TRY(copy_consistently(from, copy->descriptor(), options));
-  FileDescriptor replaced;
+  LockedFile replaced;
   if (options.force) {
     ASSIGN(replaced, hold_for_replacement(to));
     TRY(inherit_caps(to, copy->descriptor()));
