@@ -19,4 +19,4 @@ that is away looks like one that is mistyped. A target's refusal could be told a
 
 **Cost.** Too little `--waiting-memory` on the command line now exits with 2, as other bad options do.
 
-**Attacks.** Settings with two paths, any free port for metrics, no word on metrics, or the least `waiting-memory` are reloaded. A file with no `url` is now refused even if the daemon got that on its command line: give `atsfs restart` the mountpoint then.
+**Attacks.** Settings with two paths, any free port for metrics, no word on metrics, or the least `waiting-memory` are reloaded. A file with no `url` is now refused even if the daemon got that on its command line: give `atsfs restart` the mountpoint then. A tester of the fix found that, and `test_a_reload_takes_settings_whose_url_was_given_on_the_command_line` shows it.

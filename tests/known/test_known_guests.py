@@ -257,3 +257,15 @@ def test_a_guest_is_not_migrated_over_a_rollback_while_its_host_is_away(cast):
     runs = (target.status() == "inmigrate" and guest.migrates_to(target)
             and comes_true(lambda: target.status() == "running", 10))
     expect(not (runs and target.writes("C", 2 * MiB)), "it runs on an older disk")
+
+
+@known_issue("a guest that shares the disk looks like the paused target of a migration")
+def test_a_guest_goes_on_after_a_save_beside_one_that_shares_its_unwritten_disk(cast):
+    lab = cast.lab()
+    disk = blockdev(create(lab.hosts[0].mount / "disk"))
+    disk[-1] += ",share-rw=on"
+    lab.wait_for_release("disk")
+    guest, _ = cast.qemu(disk), cast.qemu(disk)
+    assert guest.qmp("migrate", uri="exec:cat >/dev/null") == {}
+    wait_until(lambda: guest.status() == "postmigrate", "the save", 60)
+    expect(guest.qmp("cont") == {} and guest.writes("B", 0), "it cannot go on")

@@ -51,3 +51,16 @@ def test_a_reload_refuses_a_url_that_leads_nowhere(make_lab):
     lab = make_lab(hosts=0, size="1G")
     with reloading(lab) as (_, reload):
         expect(reload({"url": lab.url.replace("iqn.", "iqn.typo")}, "--check").returncode != 0, "the daemon would end")
+
+
+@known_issue("that looks like a file which has lost its URL")
+def test_a_reload_takes_settings_whose_url_was_given_on_the_command_line(make_lab):
+    lab = make_lab(hosts=0, size="1G")
+    mount, config = lab.directory / "mnt", lab.directory / "vms.toml"
+    mount.mkdir()
+    config.write_text(f'mountpoint = "{mount}"\nhost = "h0"\nmetrics = "off"\nrun-directory = "{lab.directory}/run"\n')
+    lab.atsfs("mount", "--config", config, "--background", lab.url)
+    try:
+        expect(lab.atsfs("restart", "--config", config, check=False).returncode == 0, "it is refused")
+    finally:
+        subprocess.run(["umount", "--lazy", mount])
