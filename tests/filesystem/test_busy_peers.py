@@ -4,11 +4,12 @@ import contextlib
 import os
 import random
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from mounted import GiB, MiB, fallocate, opened
+from mounted import GiB, MiB, fallocate, opened, run
 from processes import wait_until
 
 PUNCH = 3
@@ -131,8 +132,9 @@ def test_a_root_that_is_ahead_of_its_leaf_shows_no_zeros(make_lab):
         return [lab.san.fault("stall", host=host.name, op=op, sectors=f"{page['sector']}+8") for page in pages]
 
     def append():
-        with opened(writer.mount / "file", os.O_WRONLY | os.O_APPEND) as file:
-            os.write(file, b"B" * 4096)
+        # Not in this process, whose children would inherit the descriptor and wait to close it.
+        run(sys.executable, "-c", "import os, sys; file = os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND);"
+            "os.write(file, b'B' * 4096); os.close(file)", writer.mount / "file")
 
     def size_in_root():
         return max(page["fields"]["size"] for page in lab.json("inspect", None, "root", "/file")["records"])

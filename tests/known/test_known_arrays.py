@@ -39,12 +39,29 @@ def test_timed_fencing_keeps_out_a_write_that_is_later_than_it_allows():
     expect(done.returncode == 0, done.stderr)
 
 
+def expect_green(seed):
+    done = run(program("atsfs-sim"), "seeds", "--seed", seed, check=False)
+    assert done.returncode in (0, BROKEN_PROMISE), done.stderr
+    expect(done.returncode == 0, done.stderr)
+
+
 @pytest.mark.compute
 @known_issue("each write waits for the release by itself, one after another")
 def test_writes_that_wait_for_a_handoff_are_refused_together():
-    done = run(program("atsfs-sim"), "seeds", "--seed", "34042266", check=False)
-    assert done.returncode in (0, BROKEN_PROMISE), done.stderr
-    expect(done.returncode == 0, done.stderr)
+    expect_green(34042266)
+
+
+@pytest.mark.compute
+@known_issue("the read that shows that the host is not fenced fails the sync, after its flush")
+def test_a_sync_that_has_saved_its_data_does_not_fail():
+    expect_green(84012467)
+
+
+@pytest.mark.compute
+@known_issue("we do not know whether the host or the referee is wrong")
+@pytest.mark.parametrize("seed", [534013040, 1534006393])
+def test_every_reset_has_a_cause(seed):
+    expect_green(seed)
 
 
 @known_issue("only heartbeats date the LUN")
