@@ -17,4 +17,4 @@ We excused such a daemon, and took that back: if its slot and each copy of its f
 **Cost.** If the slot is destroyed, files are [set aside needlessly](repair-sets-sound-images-aside.md) where the lost pages had been checkpointed,
 where a crash tore both copies of a page in a ring that had wrapped, or where a daemon was restarted.
 
-**Attacks.** None yet.
+**Attacks.** The first case passes. After two restarts a life can begin near the end of a used ring and go round. One wipe from the start of the LUN then took its last pages, and the file kept its name. See [the review](../reviews/changed-tests-left-overs-again.md).

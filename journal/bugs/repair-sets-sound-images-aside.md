@@ -19,4 +19,4 @@ What stays open has no rule for reading. A ring that was never written is zeros,
 
 **Cost.** None.
 
-**Attacks.** None yet.
+**Attacks.** After two restarts a life begins in the middle of a used ring, so the first place says nothing of its pages. With the slot and both copies of the rest destroyed, flushed writes read as zeros and the file kept its name. Before this fix it was set aside. See [the review](../reviews/changed-tests-left-overs-again.md).
