@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issues import expect, known_issue
 from processes import program
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
@@ -128,3 +129,14 @@ def test_a_stale_note_does_not_outrank_a_sound_copy(make_lab):
     write_sector(lab, 0, bytes(512))
     lab.atsfs("check", lab.url, "--repair", "--yes")
     assert stale_window(lab) == 3600
+
+
+@known_issue("with sector 0 damaged, its copy outranks the note")
+def test_a_restored_copy_keeps_the_later_deadlines_although_sector_0_is_damaged(make_lab):
+    lab = make_lab(hosts=0, size="1G", stale_window="30s")
+    backup = read_sector(lab, 2048)
+    lab.atsfs("upgrade", lab.url, "--stale-window", "1h")
+    write_sector(lab, 2048, backup)
+    write_sector(lab, 0, bytes(512))
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    expect(stale_window(lab) == 3600, "the old window is back")

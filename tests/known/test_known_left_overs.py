@@ -10,7 +10,7 @@ from test_known_guests import images, wait_until_free, writing
 from imitation import pass_to_a_target
 from known_issues import expect, known_issue
 from machines import VHOST
-from mounted import MiB, opened
+from mounted import MiB, opened, run
 from processes import wait_until
 
 
@@ -121,3 +121,28 @@ def test_a_guest_that_has_not_written_since_a_failed_migration_moves_twice_besid
     source.quit()
     wait_until_free(lab, here)
     expect(cast.target(blockdev(here, locking="off")).status() == "inmigrate", "the guest's next target is refused")
+
+
+@known_issue("the guest that goes on looks like the target's source")
+def test_a_target_is_not_refused_when_another_guest_of_its_shared_disk_is_saved(cast):
+    lab = cast.lab(hosts=1)
+    disk = blockdev(images(lab)[0], locking="off")
+    other, first = cast.qemu(disk), cast.qemu(disk)
+    writing(first)
+    target = cast.target(disk)
+    assert not other.qmp("migrate", uri="exec:cat >/dev/null")
+    wait_until(lambda: other.status() == "postmigrate", "the save", 120)
+    assert not other.qmp("cont")
+    first.migrates_to(target)
+    expect(comes_true(lambda: target.status() == "running", 8), "the target does not run")
+
+
+@known_issue("a lock is recorded on the LUN")
+def test_qemu_img_reads_an_image_while_the_array_is_full(cast):
+    lab = cast.lab(hosts=1)
+    (image,) = images(lab)
+    lab.wait_for_release("disk")
+    full = lab.san.fault("no-space")
+    done = run("qemu-img", "convert", "-U", "-f", "raw", image, lab.directory / "copy", check=False, timeout=300)
+    lab.san.clear(full)
+    expect(done.returncode == 0, done.stderr)
