@@ -3,8 +3,24 @@
 import contextlib
 import os
 import subprocess
+from pathlib import Path
 
 from known_issues import expect, known_issue
+from processes import wait_until
+
+
+def is_running_with(config):
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if bytes(config) in (process / "cmdline").read_bytes():
+                return True
+    return False
+
+
+def unmount(mount, config):
+    """A daemon whose SAN ends first would stay, and wait for it."""
+    subprocess.run(["umount", "--lazy", mount])
+    wait_until(lambda: not is_running_with(config), "the daemon to end", 60)
 
 
 @contextlib.contextmanager
@@ -28,7 +44,7 @@ def reloading(lab):
         yield mount, reload
     finally:
         write({})
-        subprocess.run(["umount", "--lazy", mount])
+        unmount(mount, config)
 
 
 def test_a_reload_refuses_settings_with_which_no_daemon_starts(make_lab):
@@ -63,4 +79,4 @@ def test_a_reload_takes_settings_whose_url_was_given_on_the_command_line(make_la
     try:
         expect(lab.atsfs("restart", "--config", config, check=False).returncode == 0, "it is refused")
     finally:
-        subprocess.run(["umount", "--lazy", mount])
+        unmount(mount, config)
