@@ -6,7 +6,7 @@ Fsynced writes read as zeros, and nothing said so. **Fixed.** Found by a tester 
 
 **Cause.** A repair doubted a file only for what it found in a journal, and here it found none.
 
-**Fix.** A file is set aside if its lease names a writer whose slot is destroyed, and that ring has no page of that life or of a later one, nor any in its first place.
+**Fix.** A file is set aside if its lease names a writer whose slot is destroyed, and that ring has no page of that life or of a later one.
 If the slot is intact, this is still [the known issue](journals-last-page.md).
 
 **Test.** `test_a_file_whose_writers_slot_and_journal_are_wiped_does_not_keep_its_name`. Without the fix it keeps it.

@@ -112,6 +112,7 @@ def test_a_sound_image_keeps_its_name_after_a_restart(make_lab, block):
     expect(image.name == "image", "it was set aside")
 
 
+@known_issue("a life that wrote no page looks like one whose pages were wiped")
 def test_a_sound_image_keeps_its_name_after_an_earlier_repair(make_lab):
     lab = small_lab(make_lab)
     host = lab.hosts[0]
@@ -122,7 +123,7 @@ def test_a_sound_image_keeps_its_name_after_an_earlier_repair(make_lab):
     repair(lab)
     host.start().stop()
     wipe_slots(lab)
-    assert repaired_image(lab).name == "image"
+    expect(repaired_image(lab).name == "image", "it was set aside")
 
 
 @known_issue("a ring that was never written looks like a wiped one")
@@ -167,3 +168,41 @@ def test_the_loss_of_the_first_pages_since_a_restart_is_not_silent(make_lab, wip
         wipe(lab, ring, ring + wiped_pages * PAGE)
     image = repaired_image(lab)
     assert image.name != "image" or image.read_bytes()[5 * MiB] == 8
+
+
+def die_after_two_restarts(host, before, after):
+    with opened(host.mount / "image") as file:
+        os.ftruncate(file, 200 * MiB)
+    with QemuIo(host.mount / "image", "raw", "on") as guest:
+        for block in range(before + after):
+            for _ in range(2 * (block == before)):
+                host.kill_daemon(RESTART).start()
+            run(guest, f"write -q -P 8 {block}M 4k")
+        host.kill()
+
+
+def assert_nothing_is_lost_in_silence(lab, count):
+    image = repaired_image(lab)
+    with opened(image) as file:
+        lost = [block for block in range(count) if os.pread(file, 4, block * MiB) != b"\x08" * 4]
+    assert image.name != "image" or not lost
+
+
+@pytest.mark.parametrize("first_page", [None, 0, 1])
+def test_a_wipe_of_both_copies_that_spares_the_first_place(make_lab, first_page):
+    lab = small_lab(make_lab)
+    die_after_two_restarts(lab.hosts[0], 5, 5)
+    wipe_slots(lab)
+    if first_page is not None:
+        for ring in (FIRST_COPY, SECOND_COPY):
+            wipe(lab, ring + first_page * PAGE, ring + RING)
+    assert_nothing_is_lost_in_silence(lab, 10)
+
+
+@pytest.mark.parametrize("pages", [0, 4, 40])
+def test_one_wipe_from_the_start_over_a_life_that_went_round_the_end(make_lab, pages):
+    lab = small_lab(make_lab)
+    die_after_two_restarts(lab.hosts[0], 115, 25)
+    wipe_slots(lab)
+    wipe(lab, FIRST_COPY, SECOND_COPY + pages * PAGE)
+    assert_nothing_is_lost_in_silence(lab, 140)

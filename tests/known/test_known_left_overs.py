@@ -4,7 +4,7 @@ import os
 import time
 
 from bare_qemu import blockdev, vhost
-from cast import comes_true, name_successor, peek
+from cast import comes_true, fence, name_successor, peek
 from test_known_guests import images, wait_until_free, writing
 
 from imitation import pass_to_a_target
@@ -146,3 +146,18 @@ def test_qemu_img_reads_an_image_while_the_array_is_full(cast):
     done = run("qemu-img", "convert", "-U", "-f", "raw", image, lab.directory / "copy", check=False, timeout=300)
     lab.san.clear(full)
     expect(done.returncode == 0, done.stderr)
+
+
+@known_issue("nothing shows whether a target has received a guest")
+def test_a_guest_migrates_elsewhere_after_its_waiting_targets_host_was_fenced(cast):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    source = writing(cast.qemu(blockdev(here, locking="off")))
+    name_successor(lab, there)
+    cast.target(blockdev(there, locking="off"), "-S")
+    fence(lab, lab.hosts[1])
+    lab.atsfs("handoff", here, "--cancel", check=False)
+    assert source.writes("B", MiB)
+    time.sleep(4)  # in which that host lists its target
+    name_successor(lab, third)
+    expect(source.migrates_to(cast.target(blockdev(third, locking="off"))), "the migration is refused")

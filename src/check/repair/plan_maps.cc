@@ -50,19 +50,16 @@ class MapPlanner {
     co_return records_with_no_lease(root, file);
   }
 
-  // A restarted daemon begins in the middle of another ring, and that looks the same.
   static bool is_incomplete(const SalvagedJournal& journal) {
-    return journal.is_broken || journal.may_lack_its_start;
+    return journal.is_broken || journal.may_be_wiped;
   }
 
-  // Or it never wrote a record: with its slot gone, nothing tells the two apart, unless an
-  // earlier life's page at the start of the ring shows that no wipe has gone over it.
+  // Or it never wrote a record: with its slot gone, nothing tells the two apart.
   bool has_lost_its_journal(Incarnation host) const {
     const bool has_a_ring = host.slot.value < wreck_.geometry().host_slots;
     if (!host || !has_a_ring || wreck_.registry.slot(host.slot)) return false;
     const auto journal = wreck_.journals.find(host.slot);
-    if (journal == wreck_.journals.end()) return true;
-    return journal->second.host.number < host.number && !journal->second.has_first_place;
+    return journal == wreck_.journals.end() || journal->second.host.number < host.number;
   }
 
   Unapplied records_under(const LeaseRecord& lease, FileFate& file) const {

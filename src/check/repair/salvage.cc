@@ -66,9 +66,12 @@ SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
   while (!tail && next.value > 0 && pages.contains({next.value - 1})) --next.value;
 
   SalvagedJournal journal{.host = host, .highest_tenures = highest_tenures_in(ring)};
-  journal.has_first_place = ring.intact.contains(geometry.journal(host.slot, {}));
-  journal.may_lack_its_start = !tail && next.value > 0 &&
-                               !ring.intact.contains(geometry.journal(host.slot, {next.value - 1}));
+  // A restarted daemon begins in the middle of a ring, and may go round its end.
+  auto is_intact = [&](Sequence at) {
+    return ring.intact.contains(geometry.journal(host.slot, at));
+  };
+  journal.may_be_wiped =
+      !tail && (!is_intact({}) || (next.value > 0 && !is_intact({next.value - 1})));
   for (auto found = pages.lower_bound(next); found != pages.end(); ++found) {
     const auto& [sequence, page] = *found;
     if (sequence != next && sequence > durable_end && next >= durable_end) break;

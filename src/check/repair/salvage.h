@@ -11,9 +11,9 @@ namespace atsfs::check {
 
 struct SalvagedJournal {
   Incarnation host;
-  bool is_broken = false;           // a page that was durable is missing, or the end cannot be read
-  bool has_first_place = false;     // the ring begins with an intact page, of whichever life
-  bool may_lack_its_start = false;  // no tail is known, and no page lies before the first one found
+  bool is_broken = false;  // a page that was durable is missing, or the end cannot be read
+  bool may_be_wiped =
+      false;  // no tail is known, and no page begins the ring, or precedes our first
   // A takeover has finished with it. Its records are never applied, and only show what an older
   // atsfs skipped for a damaged lease.
   bool was_replayed = false;
