@@ -1,11 +1,18 @@
-# Two seeds reset the LUN with no cause
+# Resets were sent again when nobody needed them
 
-A delay, or a fault of the referee. Open. Found by seeds 534013040 and 1534006393, in a campaign of new seeds.
+A delay (P9). Fixed for a takeover that has been given up or finished, and **open** while an abort is slow. Found by seeds 534013040 and 1534006393, in a campaign of new seeds,
+and by seed 54 with `--check-in-use`, once a change to `check` had shifted it.
 
-**How it showed.** The referee found a reset that neither a fault on its sender's paths nor a takeover's allowance explains. Both seeds are of the ranges with slow zeroing.
+**How it showed.** The referee found a reset that neither a fault on its sender's paths nor a takeover's allowance explains.
 
-**Cause.** Not found.
+**Cause.** A slow abort holds a reset up. Another host's reset then ends its session, and it was sent again without asking whether it was still wanted.
 
-**Fix.** None was tried.
+**Fix.** A takeover's reset asks again first. That mends the two seeds, and not seed 54, where hosts that have no takeover under way still send resets every few seconds.
+By reading, those are for sessions of their own, which the same notices have ended. We have tried nothing more.
 
-**Test.** `test_every_reset_has_a_cause`, which is expected to fail. It is those seeds, so a change of the core's timing can make it miss.
+**Test.** The two seeds are in `regression_seeds.txt`, and are red without the fix. Seed 54 has left `test_check_raises_no_false_alarm_under_faults`, which has 201 in its place,
+for `test_nor_do_resets_keep_each_other_going_while_an_abort_is_slow`. That is expected to fail, for this reason alone.
+
+**Cost.** One read of a slot before a reset is repeated.
+
+**Attacks.** None yet.

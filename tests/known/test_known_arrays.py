@@ -57,13 +57,6 @@ def test_a_sync_that_has_saved_its_data_does_not_fail():
     expect_green(84012467)
 
 
-@pytest.mark.compute
-@known_issue("we do not know whether the host or the referee is wrong")
-@pytest.mark.parametrize("seed", [534013040, 1534006393])
-def test_every_reset_has_a_cause(seed):
-    expect_green(seed)
-
-
 @known_issue("only heartbeats date the LUN")
 def test_a_rollback_to_just_after_the_last_heartbeat_is_noticed(cast):
     lab = cast.lab(hosts=1, cache="protected", grace="100s")

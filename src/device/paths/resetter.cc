@@ -10,20 +10,28 @@ Task<Status> Resetter::reset(IsWanted is_wanted) {
   const uint64_t needed = resets_begun_ + 1;
   give_up_on_a_forgotten_reset();
   auto turn = co_await resetting_.acquire();
-  // Out of turn, since the answer may need a command that waits for a reset.
-  for (bool has_waited = true; is_wanted && has_waited && last_good_reset_ < needed;) {
-    turn.reset();
-    const bool wanted = co_await is_wanted();
-    if (!wanted) co_return fail(Code::not_ready, "the reset is no longer needed");
-    has_waited = !resetting_.is_free();
-    turn = co_await resetting_.acquire();
+  for (;;) {
+    // Out of turn, since the answer may need a command that waits for a reset.
+    for (bool has_waited = true; is_wanted && has_waited && last_good_reset_ < needed;) {
+      turn.reset();
+      const bool wanted = co_await is_wanted();
+      if (!wanted) co_return fail(Code::not_ready, "the reset is no longer needed");
+      has_waited = !resetting_.is_free();
+      turn = co_await resetting_.acquire();
+    }
+    if (last_good_reset_ >= needed) co_return links_.check_not_ended();
+    const uint64_t number = ++resets_begun_;
+    // Another host's reset can end the session of ours, so two that nobody needs could keep each
+    // other going.
+    bool was_answered = false;
+    do {
+      CO_ASSIGN(was_answered, co_await send_reset());
+    } while (!was_answered && !is_wanted);
+    if (!was_answered) continue;
+    ATSFS_ASSERT(number >= needed && number == resets_begun_);
+    last_good_reset_ = number;
+    co_return ok();
   }
-  if (last_good_reset_ >= needed) co_return links_.check_not_ended();
-  const uint64_t number = ++resets_begun_;
-  CO_TRY(co_await send_reset());
-  ATSFS_ASSERT(number >= needed && number == resets_begun_);
-  last_good_reset_ = number;
-  co_return ok();
 }
 
 // Ends the session of a reset that has had no answer, so that it is sent again in a new one. Only a
@@ -44,24 +52,26 @@ bool Resetter::is_needed_after_preemption() const {
   return !lun_.info().preemption_drains && guard("unproven_preemption_is_followed_by_reset");
 }
 
-Task<Status> Resetter::send_reset() {
-  for (;;) {
-    CO_ASSIGN(Link * link, co_await links_.wait_for_usable());
-    LoginNumber session = link->session();
-    sent_at_tick_ = links_.tick();
-    co_await let_commands_end(*link);
-    Reply reply = co_await link->path().reset_unit();
-    CO_TRY(links_.check_not_ended());
-    // Without a reply it may have happened, but it may also be the path that has failed.
-    links_.note_reset(*link, reply.outcome == Outcome::lost ? LoginNumber{} : session);
-    ATSFS_ASSERT(link->own_reset.stage == OwnReset::Stage::sent);
-    if (std::exchange(link->own_reset, {}).is_notice_deferred) {
-      links_.drop(*link, session, "this host has reset the LUN");
-    }
-    if (!link->path().can_end_commands()) links_.changed().notify_all();
-    if (reply.outcome != Outcome::lost) co_return scsi::to_status(reply, "reset the LUN");
-    links_.drop(*link, session, "the connection was lost");
+Task<Result<bool>> Resetter::send_reset() {
+  CO_ASSIGN(Link * link, co_await links_.wait_for_usable());
+  LoginNumber session = link->session();
+  sent_at_tick_ = links_.tick();
+  co_await let_commands_end(*link);
+  Reply reply = co_await link->path().reset_unit();
+  CO_TRY(links_.check_not_ended());
+  // Without a reply it may have happened, but it may also be the path that has failed.
+  links_.note_reset(*link, reply.outcome == Outcome::lost ? LoginNumber{} : session);
+  ATSFS_ASSERT(link->own_reset.stage == OwnReset::Stage::sent);
+  if (std::exchange(link->own_reset, {}).is_notice_deferred) {
+    links_.drop(*link, session, "this host has reset the LUN");
   }
+  if (!link->path().can_end_commands()) links_.changed().notify_all();
+  if (reply.outcome == Outcome::lost) {
+    links_.drop(*link, session, "the connection was lost");
+    co_return false;
+  }
+  CO_TRY(scsi::to_status(reply, "reset the LUN"));
+  co_return true;
 }
 
 // A reset ends its own path's commands in silence, and we cannot send them again until it has

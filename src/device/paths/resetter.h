@@ -19,7 +19,7 @@ class Resetter {
 
  private:
   void give_up_on_a_forgotten_reset();
-  Task<Status> send_reset();
+  Task<Result<bool>> send_reset();  // whether it was answered
   Task<> let_commands_end(Link& link);
 
   Links& links_;
