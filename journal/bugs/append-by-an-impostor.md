@@ -1,6 +1,6 @@
 # A program that passed for QEMU appended over a peer's data
 
-Lost data. **Fixed,** but for one case in the README. Found by the review of c8361e0.
+Lost data. **Fixed,** but for two cases in the README. One is an executable with QEMU's name, which `test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data` expects to fail. Found by the review of c8361e0.
 
 **How it showed.** A program named `qemu-backup` appended a sector with `RWF_APPEND` after a peer had, and overwrote the peer's.
 

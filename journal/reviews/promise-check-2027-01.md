@@ -255,3 +255,19 @@ Each but for the table above. The counts leave out the history checker, which ju
 
 Any later commit. Timed fencing; upgrades and mixed versions; `qualify`; the refusals of `format`, of a second mount and of a repair; a lost reservation, and a LUN that is cloned or rolled back;
 backing images, mappings and `syncfs`; an export's owner; `--end-taken`; a socket under libvirt; a restart on a kernel device; floods, bounds on memory, and hostile guests or arrays.
+
+## At b477d864
+
+The same checkers and lanes on new seeds (150201 to 150233, and the history of seed 2), unchanged, but started by an author of the code. The machine's load was about 90.
+The product's only later change is that [a takeover's reset is not repeated needlessly](../bugs/reset-with-no-cause.md).
+
+Of 17 runs, 14 were green. None showed a lost write, a wrong byte, a block in two files, or a write of a fenced host.
+
+| Broken | What was seen | Times | Seed |
+|---|---|---|---|
+| A healthy host is not delayed (new) | [A refused removal held up its file's writes](../bugs/refused-removal-holds-up-writes.md) for 5 s. This was the lab with 48 hosts and a stall of 90 s | 3 | 150201 |
+| A rightful target gets the image (known) | `EBUSY`, after a host had come back with an old run directory | 1 | 150207 |
+| A write that waits for space holds up nothing else (known) | Fsyncs waited 4.8 s on a full volume | 4 | 2 |
+
+The other promises of the last table held: in 613,695 calls and 1.9 million requests of guests under 687 faults, with 273 migrations and 153 stale guests; in four histories of 308,850 entries;
+in 105 migrations of real QEMU and 15 under libvirt; in 7 takeovers on a kernel device; and in 567 copies and 2 repairs. What was not checked then was not checked now.

@@ -111,3 +111,14 @@ queued for the image's one semaphore, behind a write that then waited 2 s to be 
 for the release alone (`Image::await_reopening`). Letting go of the semaphore while a write contends would have
 cured more, but every invariant of `Image` rests on it. So the same 2 s are still possible after a release or a load
 that met an I/O error, where the simulation does not check delays, and for a close, a lock or a read with no lease.
+
+## After the fixes of 0.3
+
+200,000 new seeds ran at 51437149, from 34,000,001 on in each range: 60,000 ordinary, 30,000 with long errors, 50,000 with slow zeroing, 30,000 with a reserve and 30,000 with timed fencing. Later fixes have changed the core again.
+Four were red, and none of those lost data.
+
+| Seed | What broke | Now |
+|---|---|---|
+| 534013040, 1534006393 | [A reset with no cause](../bugs/reset-with-no-cause.md) | fixed |
+| 34042266 | [Writes waited a minute each](../bugs/each-write-waits-for-a-handoff.md) | open |
+| 84012467 | [A sync failed, and the next succeeded](../bugs/sync-fails-for-a-read.md) | open |

@@ -3,12 +3,14 @@
 import itertools
 import os
 import signal
+import sys
 import time
 
 from bare_qemu import blockdev
 from cast import outcome, place_of_write
 from lab_host import RESTART
 
+from imitation import executable
 from known_issues import expect, known_issue
 from mounted import MiB, allocated
 from processes import wait_until
@@ -208,3 +210,18 @@ def test_a_stalled_write_outlasts_seventeen_restarts(cast):
         host.kill_daemon(RESTART).start()
     lab.san.clear(stall)
     expect(writer.answer() is None, "the write failed")
+
+
+@known_issue("RWF_APPEND leaves no trace in a request, and QEMU's whole sectors are trusted")
+def test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data(cast, monkeypatch):
+    host, peer = cast.lab().hosts
+    theirs = cast.program(peer.mount)
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "executable", str(executable()))
+        ours = cast.program(host.mount)
+    (peer.mount / "log").write_bytes(b"0" * 512)
+    ours.do("f = os.open('log', os.O_RDWR)")
+    theirs.do("with opened('log', os.O_WRONLY | os.O_APPEND) as f: os.write(f, b'P' * 512); os.fsync(f)")
+    ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)")
+    ours.do("os.close(f)")
+    expect((peer.mount / "log").read_bytes()[512:513] == b"P", "the peer's append is overwritten")

@@ -1,6 +1,7 @@
 """Open bugs of left-over QEMUs: ones that are not listed, and rightful guests that a listed one stops."""
 
 import os
+import subprocess
 import time
 
 from bare_qemu import blockdev, vhost
@@ -161,3 +162,20 @@ def test_a_guest_migrates_elsewhere_after_its_waiting_targets_host_was_fenced(ca
     time.sleep(4)  # in which that host lists its target
     name_successor(lab, third)
     expect(source.migrates_to(cast.target(blockdev(third, locking="off"))), "the migration is refused")
+
+
+@known_issue("the removal has the file's turn while it waits for that host's word")
+def test_a_removal_that_is_refused_holds_up_no_write(cast):
+    lab = cast.lab()
+    host, (image, _) = lab.hosts[0], images(lab)
+    writing(cast.qemu(blockdev(image)))
+    fence(lab, host)
+    writer = cast.holder(image).do("os.pwrite(f, b'B' * 4096, 0)")
+    time.sleep(4)  # in which the host says that it has a stopped guest
+    slowest = 0
+    with subprocess.Popen(["rm", image]) as removal:
+        while removal.poll() is None:
+            began = time.monotonic()
+            writer.do("os.pwrite(f, b'B' * 512, os.fstat(f).st_size)")
+            slowest = max(slowest, time.monotonic() - began)
+    expect(slowest < 3, f"a write took {slowest:.1f} s")
