@@ -172,3 +172,4 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The fourth independent check](reviews/final-check.md)
 - [The independent check with workers](reviews/check-with-workers.md)
 - [The promises, checked in January 2027](reviews/promise-check-2027-01.md)
+- [The scripts that showed the bugs of c8361e0, run again](reviews/scripts-of-c8361e0.md)
