@@ -166,6 +166,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed with a lost cache and sixteen paths](reviews/changed-tests-last-mends.md)
 - [The tests that changed with left-over QEMUs again, and with a journal's start](reviews/changed-tests-left-overs-again.md)
 - [The tests that changed with a hang and with a history's false alarm](reviews/changed-tests-hangs-and-histories.md)
+- [Changed tests: repeated resets and wiped rings](reviews/changed-tests-resets.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)
 - [The third independent check](reviews/third-check.md)

@@ -12,4 +12,4 @@ Broken: that a guest resumes with all of its disks or with none. A wrong answer;
 
 **Cost.** Such a guest must be started again.
 
-**Attacks.** None yet.
+**Attacks.** The first case, with the close 0.15, 0.3 and 0.5 s into the resume, is refused each time, for both disks. The change was read, and no other road was tried.

@@ -14,4 +14,4 @@ failed now and then.
 
 **Cost.** One more call for each file. A `cp` that is killed still leaves its locks to the close.
 
-**Attacks.** None yet.
+**Attacks.** The first case failed no write in 20 s of refused copies, twelve at a time. The change was read, and no other road was tried.

@@ -13,4 +13,5 @@ ENOENT. `rsync -a --delete` said that a file had vanished, and deleted the image
 
 **Cost.** No file can be made under the stand-in name of one of its neighbours.
 
-**Attacks.** None yet.
+**Attacks.** Real `rsync -a` with `--delete` and with `--delete-after` exits with 23 and keeps the backup, whether the error lasts or passes
+between the listing and the lookup. By reading, the cost also covers names that go on after the number, such as `atsfs-damaged-file-5.txt`.

@@ -7,7 +7,7 @@ Fsynced writes read as zeros, and nothing said so. **Fixed.** Found by a tester 
 **Cause.** With no tail, the repair walked back to the first page of the unbroken run, and never asked why the run began there.
 
 **Fix.** A run that begins above 0 is broken unless the place before it holds an intact page. That is one of the next lap, or of an earlier life.
-So is any run in a ring whose first place holds none, since a life can go round the end. That came of the attack below, and has had none itself.
+So is any run in a ring whose first place holds none, since a life can go round the end. That came of the first attack below.
 
 A wipe of the slots alone then sets aside the images of a restarted daemon, which takes another ring and begins there at its predecessor's sequence.
 We excused such a daemon, and took that back: if its slot and each copy of its first pages were destroyed separately, the loss was silent again.
@@ -20,3 +20,5 @@ and `test_a_wipe_of_both_copies_that_spares_the_first_place` and `test_one_wipe_
 where a crash tore both copies of a page in a ring that had wrapped, or where a daemon was restarted.
 
 **Attacks.** The first case passes. After two restarts a life can begin near the end of a used ring and go round. One wipe from the start of the LUN then took its last pages, and the file kept its name. See [the review](../reviews/changed-tests-left-overs-again.md).
+Those cases now pass. A wipe of the slots and of both copies from the middle of a life's pages to the end of the ring still loses its last writes in silence,
+as it did before. That is the known issue of a journal's last pages. See [the review](../reviews/changed-tests-resets.md).

@@ -8,8 +8,8 @@ Broken: that backups get no wrong answer. Fixed. Found by a tester of [that fix]
 
 **Fix.** It tells the writer before it answers.
 
-**Test.** `test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set`, with a peer that restarts. Without the fix the writer never hears of the time.
+**Test.** `test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set`, with a peer that restarts. Without the fix it fails at its last wait, "a time that rsync would notice".
 
 **Cost.** That answer takes up to 3 s longer.
 
-**Attacks.** None yet.
+**Attacks.** The change was only read, and nothing was found.

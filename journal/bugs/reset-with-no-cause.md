@@ -15,4 +15,5 @@ for `test_nor_do_resets_keep_each_other_going_while_an_abort_is_slow`. That is e
 
 **Cost.** One read of a slot before a reset is repeated.
 
-**Attacks.** None yet.
+**Attacks.** The two seeds pass, and seed 54 still fails. The rest was only read, and showed no drain without an answered reset and no new hang.
+Nothing was run on real processes or a kernel path. See [the review](../reviews/changed-tests-resets.md).
