@@ -1,6 +1,6 @@
 # A sync failed for a read, and the next succeeded
 
-A wrong error, with nothing lost. Open. Found by seed 84012467, in a campaign of new seeds.
+A wrong error, with nothing lost. Open. Found by seeds 84012467 and 36003382, in campaigns of new seeds.
 
 **How it showed.** The array failed seven commands of a host in a row. A sync got "cannot read from the LUN", and the next one on that file succeeded. It was not run on real processes.
 
@@ -8,4 +8,4 @@ A wrong error, with nothing lost. Open. Found by seed 84012467, in a campaign of
 
 **Fix.** None was built. To succeed would vouch for a host that may be fenced, and to fail for good would take a sound disk from its guest. Repeating the read is left to try.
 
-**Test.** `test_a_sync_that_has_saved_its_data_does_not_fail`, which is expected to fail. It is that seed, so a change of the core's timing can make it miss.
+**Test.** `test_a_sync_that_has_saved_its_data_does_not_fail`, which is expected to fail. It is the first seed, so a change of the core's timing can make it miss.
