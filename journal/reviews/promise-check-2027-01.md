@@ -271,3 +271,15 @@ Of 17 runs, 14 were green. None showed a lost write, a wrong byte, a block in tw
 
 The other promises of the last table held: in 613,695 calls and 1.9 million requests of guests under 687 faults, with 273 migrations and 153 stale guests; in four histories of 308,850 entries;
 in 105 migrations of real QEMU and 15 under libvirt; in 7 takeovers on a kernel device; and in 567 copies and 2 repairs. What was not checked then was not checked now.
+
+## At 44d8af2c, whose product is final
+
+By someone who read none of the code, with the same checkers, on seeds 150301 to 150333 and the history of seed 2. Of 17 runs, 12 were green.
+None showed a lost write, a wrong byte, a block in two files, or a write of a fenced host. The other promises held as before, and the same ones were not checked.
+
+| Broken | What was seen | Times | Seeds |
+|---|---|---|---|
+| A name lets in nobody else (new) | [A third host wrote](../bugs/name-ends-at-a-restart-after-a-takeover.md) after a takeover and a restart | 1 | 150302 |
+| Open files outlive the daemon (known) | With 48 hosts and a stall of 90 s: one had no daemon for 31 s, and its keeper gave up after 20 | 127 | 150301 |
+| A rightful target gets the image (known) | `EBUSY` for a left-over QEMU, mostly after an old run directory | 13 | 150302, 150307 |
+| A write that waits for space holds up nothing else (known) | Fsyncs waited up to 4.8 s | 4 | 150304, 2 |

@@ -122,3 +122,5 @@ Four were red, and none of those lost data.
 | 534013040, 1534006393 | [A reset with no cause](../bugs/reset-with-no-cause.md) | fixed |
 | 34042266 | [Writes waited a minute each](../bugs/each-write-waits-for-a-handoff.md) | open |
 | 84012467 | [A sync failed, and the next succeeded](../bugs/sync-fails-for-a-read.md) | open |
+
+Another 200,000 ran on the last core, which is that of 44d8af2c, from 36,000,001 on in each range. Six were red: 36003382 for that sync, and [five others](../bugs/five-red-seeds.md), which are open.

@@ -57,6 +57,19 @@ def test_a_sync_that_has_saved_its_data_does_not_fail():
     expect_green(84012467)
 
 
+@pytest.mark.compute
+@known_issue("the cause has not been found")
+def test_a_host_that_wakes_under_timed_fencing_changes_no_slot():
+    expect_green(10036011410)
+
+
+@pytest.mark.compute
+@known_issue("the causes have not been found")
+@pytest.mark.parametrize("seed", [536020592, 1036014853, 10036001164, 10036010492])
+def test_takeovers_come_neither_early_nor_late(seed):
+    expect_green(seed)
+
+
 @known_issue("only heartbeats date the LUN")
 def test_a_rollback_to_just_after_the_last_heartbeat_is_noticed(cast):
     lab = cast.lab(hosts=1, cache="protected", grace="100s")
