@@ -10,7 +10,15 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 SIMULATED = "device layout claim cluster redo space lease map image locks names volume".split()
 BROKEN_PROMISE = 3  # its exit code
-RARE_PATHS = tomllib.loads((ROOT / "tests/simulation/rare_paths.toml").read_text())
+
+
+def table_in(directory):
+    """The files are read as one, so that a name in two of them is an error."""
+    return tomllib.loads("".join(path.read_text() for path in sorted(directory.glob("*.toml"))))
+
+
+MUTATIONS = table_in(ROOT / "tests/simulation/mutations")
+RARE_PATHS = table_in(ROOT / "tests/simulation/rare_paths")
 
 
 def program(build="build-hooks"):

@@ -2,14 +2,11 @@
 
 import re
 import subprocess
-import tomllib
 
 import pytest
-from simulator import BROKEN_PROMISE, ROOT, attempt, hook_names, program
+from simulator import BROKEN_PROMISE, MUTATIONS, ROOT, attempt, hook_names, program
 
 pytestmark = pytest.mark.compute
-
-MUTATIONS = tomllib.loads((ROOT / "tests/simulation/mutations.toml").read_text())
 
 
 @pytest.mark.parametrize("guard", MUTATIONS)

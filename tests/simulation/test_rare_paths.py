@@ -1,4 +1,4 @@
-"""Every path that src/ marks as rare is reached by the run that rare_paths.toml names for it."""
+"""Every path that src/ marks as rare is reached by the run that rare_paths/ names for it."""
 
 import os
 import subprocess

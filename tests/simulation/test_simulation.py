@@ -4,7 +4,7 @@ import re
 
 import pytest
 from campaign import CORES, run_campaign
-from simulator import BROKEN_PROMISE, ROOT, attempt, program, rare_paths_of, run
+from simulator import MUTATIONS, BROKEN_PROMISE, ROOT, attempt, program, rare_paths_of, run
 
 pytestmark = pytest.mark.compute
 
@@ -71,7 +71,7 @@ def test_a_seed_gives_the_same_run_in_another_process_and_build():
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_scenario(name):
     """With every seed in which a mutation may go red, or its red would show nothing."""
-    mutations = (ROOT / "tests/simulation/mutations.toml").read_text()
+    mutations = "\n".join(mutation["run"] for mutation in MUTATIONS.values())
     counts = re.findall(rf"scenario {name} --count (\d+)", mutations)
     run("scenario", name, "--count", max([3, *map(int, counts)]))
 

@@ -1,4 +1,4 @@
-// Paths that random faults reach too seldom to be relied on. rare_paths.toml says which is whose.
+// Paths that random faults reach too seldom to be relied on. ../rare_paths/ says which is whose.
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/stage.h"
 
