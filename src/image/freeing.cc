@@ -99,7 +99,7 @@ Task<Status> Turn::free_batch(size_t limit, TidyTurn::Release release) {
 Task<Result<RegionPointer>> Turn::borrow(Block block) {
   const RegionIndex index = image.context().geometry().region_of(block);
   CO_ASSIGN(RegionPointer region, co_await regions.borrow(index));
-  if (!region && job.wanted_in_pass.size() < max_wanted_regions) {
+  if (!region && job.wanted_in_pass.size() < regions_wanted_at_once) {
     reached("free_waits_for_region");
     job.wanted_in_pass.insert(index);
   }

@@ -62,7 +62,7 @@ void Tidier::update_bulletin() {
   }
   const bool was_content = bulletin.wanted.empty();
   bulletin.wanted.assign(wanted.begin(), wanted.end());
-  bulletin.wanted.resize(std::min(wanted.size(), max_wanted_regions));
+  bulletin.wanted.resize(std::min(wanted.size(), regions_wanted_at_once));
   bulletin.tidying = !queue_.is_idle();
   if (was_content && !wanted.empty()) context_.heartbeat.announce_soon();
 }

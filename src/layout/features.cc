@@ -17,6 +17,10 @@ std::string name_of(Feature feature) {
       return "handoffs";
     case Feature::stale_guests:
       return "stale_guests";
+    case Feature::tickets:
+      return "tickets";
+    case Feature::snapshots:
+      return "snapshots";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }

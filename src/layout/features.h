@@ -17,6 +17,8 @@ namespace atsfs {
 enum class Feature : uint8_t {
   handoffs = 5,  // a lease can be asked for by a named successor, and says who has last shared it
   stale_guests = 8,  // leases, slots and events say enough to refuse a guest whose memory is old
+  tickets = 9,       // a lease says which guests' memory is current
+  snapshots = 10,    // a MiB of a file may have several versions
   for_tests = 31,    // adds nothing, and only a build with test hooks can know it
 };
 

@@ -46,6 +46,23 @@ struct CarriedOn {
   }
 };
 
+// Random bits that stand for one hold of a file, and so for the memory of the guest that had it. 0
+// is none.
+using Ticket = Number<struct TicketTag, uint64_t>;
+// A hash of both ends of a connection, which is the same at either end. 0 is none.
+using LinkHash = Number<struct LinkHashTag, uint64_t>;
+
+// Counts the snapshots and rollbacks of one file. A snapshot is a name for an epoch.
+using Epoch = Number<struct EpochTag, uint32_t>;
+
+// The snapshot of which a file is a clone. All zeros is none, since that id is the root directory.
+struct CloneOrigin {
+  FileId file;
+  Epoch epoch;
+
+  bool operator==(const CloneOrigin&) const = default;
+};
+
 struct LeaseRecord {
   static constexpr Magic magic{'L', 'E', 'A', 'S'};
   static constexpr const char* title = "lease";
@@ -105,6 +122,15 @@ struct LeaseRecord {
   HostTag cancelled_for;           // a new name for that host undoes it
   std::array<Hold, 4> stranded{};  // see lease/stranded_guests.h
 
+  // With Feature::tickets.
+  Ticket ticket;                    // of the latest hold
+  std::array<Ticket, 4> good{};     // of guests' holds that ended in order; the oldest drops out
+  Tenure good_since;                // `good` counts only while no later tenure has written
+  std::array<LinkHash, 2> links{};  // connections over which the holder may be migrating
+
+  // With Feature::snapshots. It keeps the origin alive; reads go by the root page's.
+  CloneOrigin origin;
+
   bool has_stranded_guests() const { return stranded != decltype(stranded){}; }
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
@@ -123,6 +149,8 @@ struct LeaseRecord {
     codec(self.last_sharing, self.last_arrival, self.earlier_arrival, self.is_abandoned);
     codec(self.carried_on.first, self.carried_on.last, self.last_cancellation, self.cancelled_for);
     codec(self.stranded);
+    codec(self.ticket, self.good, self.good_since, self.links);
+    codec(self.origin);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

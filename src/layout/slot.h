@@ -16,6 +16,8 @@ namespace atsfs {
 inline constexpr size_t max_host_name_bytes = 63;
 inline constexpr size_t max_version_bytes = 23;
 inline constexpr size_t max_wanted_regions = 64;
+// A host asks for fewer, which leaves 66 bytes of its slot for the fields that features add.
+inline constexpr size_t regions_wanted_at_once = 48;
 
 enum class SlotState : uint8_t { empty, live, fencing, recovered, left };
 // `stuck` is no longer written.

@@ -4,7 +4,7 @@ import re
 
 import pytest
 from campaign import CORES, run_campaign
-from simulator import MUTATIONS, BROKEN_PROMISE, ROOT, attempt, program, rare_paths_of, run
+from simulator import BROKEN_PROMISE, MUTATIONS, ROOT, attempt, program, rare_paths_of, run
 
 pytestmark = pytest.mark.compute
 

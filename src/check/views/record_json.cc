@@ -123,6 +123,7 @@ struct Render {
   static Json of(const Hold& record) { return {FIELD(host), FIELD(tenure)}; }
   static Json of(const CarriedOn& record) { return {FIELD(first), FIELD(last)}; }
   static Json of(const Sharing& record) { return {FIELD(host), FIELD(count)}; }
+  static Json of(const CloneOrigin& record) { return {FIELD(file), FIELD(epoch)}; }
   static Json of(const LeaseRecord& record) {
     return {FIELD(generation),      FIELD(in_use),
             FIELD(writer),          FIELD(tenure),
@@ -138,7 +139,10 @@ struct Render {
             FIELD(last_sharing),    FIELD(last_arrival),
             FIELD(earlier_arrival), FIELD(is_abandoned),
             FIELD(carried_on),      FIELD(last_cancellation),
-            FIELD(cancelled_for),   FIELD(stranded)};
+            FIELD(cancelled_for),   FIELD(stranded),
+            FIELD(ticket),          FIELD(good),
+            FIELD(good_since),      FIELD(links),
+            FIELD(origin)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),
