@@ -96,7 +96,7 @@ class Handle {
 
   // As a guest's disk. The guest has the lease and is about to run, if the verdict lets it. A
   // refusal supersedes the handle.
-  Status begin_run(const Migration& migration);
+  Status begin_run(const Migration& migration = {});
   // Just after an open: its lease lists a guest that has lost the file. See
   // lease/stranded_guests.h.
   bool has_stranded_guests() const;

@@ -18,6 +18,7 @@
 #include "base/result.h"
 #include "cluster/lineage.h"
 #include "layout/file.h"
+#include "lease/credential.h"
 #include "lease/program.h"
 
 namespace atsfs {
@@ -67,6 +68,7 @@ struct Token {
   bool was_fenced = false;   // its user may have had errors, so only a resume wakes it
 
   // As the disk of a guest, which may also migrate within this host.
+  GuestState guest;
   bool has_run = false;
   bool has_handed_over = false;
   Tenure seen_at_hand_over;
@@ -116,12 +118,12 @@ struct Token {
     codec(self.is_guests, self.was_open_for_writing);
     codec(self.program, self.has_written, self.may_only_read);
     codec(self.seeks, self.own_cancellation, self.owes_a_cancellation, self.is_overtaken);
-    codec(self.opened_before);
+    codec(self.opened_before, self.guest);
   }
 };
 
 // For another process. Its layout is under restart/saved_state.h's version.
-using SavedToken = std::array<uint64_t, 16>;
+using SavedToken = std::array<uint64_t, 24>;
 SavedToken save(const Token& token);
 std::optional<Token> load_token(const SavedToken& saved);
 

@@ -208,6 +208,7 @@ uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id
 Deadlines Volume::deadlines() const { return parts_->session.superblock().deadlines(); }
 VolumeOutline Volume::outline() const { return parts_->outline(); }
 Lineage Volume::lineage() const { return parts_->membership.lineage(); }
+Duration Volume::healthy_time() const { return parts_->heartbeat.healthy_time(); }
 
 Adopted Volume::adopted(FileId file) const { return parts_->adoption.find(file); }
 Task<> Volume::end_adoption() { return parts_->adoption.end(); }

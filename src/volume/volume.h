@@ -108,6 +108,7 @@ class Volume {
 
   Incarnation incarnation() const;
   Lineage lineage() const;
+  Duration healthy_time() const;  // of this incarnation, which a stall does not add to
   // Of an inherited file, until end_adoption(), which gives back what no handle needs.
   Adopted adopted(FileId file) const;
   Task<> end_adoption();

@@ -1,0 +1,47 @@
+// What `atsfs handoff --here` has left for the next guest to arrive at a file.
+//
+// Each goes to one process, and lapses after ten minutes of this host's heartbeats, so a stall does
+// not use it up. Each is a saved record, and so outlasts the daemon.
+#pragma once
+
+#include <map>
+
+#include "lease/token.h"
+#include "restart/record_files.h"
+
+namespace atsfs {
+
+class Volume;
+
+class LeftVouchers {
+ public:
+  static constexpr Duration lifetime = 10min;
+
+  explicit LeftVouchers(RecordFiles records);
+
+  // `credential` is from tickets::redeem(). It replaces one that no process has taken.
+  Status leave(FileId file, Credential credential);
+  void cancel(FileId file);  // likewise
+  // The same process gets it again, as after a probe of the image or a restart of the daemon.
+  std::optional<Credential> take(FileId file, Process process);
+  // Call it before the first take() of each incarnation, and then about once a second.
+  void age(const Volume& volume);
+
+ private:
+  using Key = std::pair<FileId, std::optional<Process>>;
+  struct Left {
+    Credential credential;
+    Duration time_left = lifetime;
+  };
+
+  static std::string name_of(const Key& key);
+  Status keep(const Key& key, Left left);
+  void erase(const Key& key);
+
+  const RecordFiles records_;
+  std::map<Key, Left> left_;
+  Incarnation life_;
+  Duration aged_at_{};  // in the healthy time of that life
+};
+
+}  // namespace atsfs

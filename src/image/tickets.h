@@ -1,0 +1,63 @@
+// All that a front end says and asks about a guest's ticket. lease/ticket_rule.h has the rule.
+//
+// A hold is one guest's right to write one file. Once show() has made a handle a guest's:
+// - A hold begins at set_access(Access::exclusive), at a first change, or at begin_hold(). Each
+//   fails with Code::superseded if the ticket is bad or missing, and with Code::busy beside another
+//   holder. A refusal changes nothing on the disk, and a later show() may overcome it.
+// - It ends in order when the access is lowered, or the handle closed: the release of the lease
+//   enters its ticket. After Handle::strand(), or a fence, nothing is entered.
+// - A restart and a resume keep it, with its ticket. So keep the Token, by Handle::keep_token().
+// - The handles that one process has of one file share it: see Handle::reopen() and set_process().
+//
+// A handle must stay open until each call has returned.
+#pragma once
+
+#include <vector>
+
+#include "image/handle.h"
+#include "lease/voucher.h"
+
+namespace atsfs::tickets {
+
+// What a manager's word is worth now, through any handle of the file. Code::superseded for a bad
+// ticket, and Code::busy unless that host holds the file. If the hold is still going on, this names
+// this host as its successor.
+Task<Result<Credential>> redeem(Handle& any, Voucher voucher);
+
+// Replaces what the guest had to show. It does nothing to one that holds the file. A guest with no
+// locks that shows a holder's ticket, and is open for writing, begins its own hold by itself once
+// that one has ended in order.
+void show(Handle& handle, Credential credential);
+
+// For a guest with no locks that boots, or has held the file before, as it opens that for writing.
+// It waits for no other holder. If that one's host is silent, the hold begins after the takeover.
+Task<Status> begin_hold(Handle& handle);
+// A holder goes on after what may have been a switchover, so it gets a new ticket. If that fails,
+// or the handle is suspended, its next change sees to it. It does nothing to any other handle.
+Task<> go_on(Handle& handle);
+// Its next hold, or go_on(), keeps the ticket of its last. For a guest that has reset its rings.
+void keep_ticket(Handle& handle);
+
+// A holder's rings have stopped, and stand for `rings`. That is entered with the hold's own ticket,
+// or by publish() if the guest keeps the lease. A target shows Credential::of() it.
+void set_rings(Handle& handle, Ticket rings);
+// A holder's connections, the busiest first, without those that it had as its hold began. They go
+// out with the end of the hold, or by publish(). An empty list changes nothing.
+// For a guest whose credential is missing, they add to those that it has had. Each attempt to begin
+// a hold matches them, and so does match_links().
+void set_links(Handle& handle, const std::vector<LinkHash>& links);
+// Sends no command if the lease has both already, or Feature::tickets is off.
+Task<Status> publish(Handle& handle);
+// Reads the lease. True once the guest has something to show.
+Task<Result<bool>> match_links(Handle& handle);
+// From memory: it holds the file, and the lease names a successor, which may be this host.
+bool has_a_successor(Handle& handle);
+// Just after a hold has ended: it has left links, and no host is named. So a target's host may have
+// yet to see the connection.
+bool may_have_an_untold_target(Handle& handle);
+
+// Through any handle of the file: the ticket of the guest of this host that holds it, or else has
+// held it. `process` chooses among several, unless it is 0.
+Result<Ticket> current(Handle& any, int32_t process = 0);
+
+}  // namespace atsfs::tickets

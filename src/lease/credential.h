@@ -1,0 +1,72 @@
+// What a guest can show that its memory of one file is current, and where its hold stands. Both are
+// plain data, and part of its Token. ticket_rule.h says what they are worth.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "layout/file.h"
+
+namespace atsfs {
+
+struct Credential {
+  enum class Kind : uint8_t {
+    no_guest,  // a tool, or any other program: it enters no ticket, and needs none
+    needless,  // it boots, the disk has been plugged in, or the operator vouches for it
+    missing,   // it brings memory, and has nothing to show yet
+    ticket,
+    pair,  // `tenure` and `handoffs` stand in, since the hold had no ticket: see Feature::tickets
+  };
+  static constexpr uint32_t any_handoffs = UINT32_MAX;  // for the guest whose hold it was
+
+  Kind kind = Kind::no_guest;
+  Ticket ticket;
+  Tenure tenure;
+  uint32_t handoffs = 0;
+  bool is_heard = false;  // this host has seen that holder's heartbeat advance, in `history`
+  uint64_t history = 0;
+
+  static Credential needless() { return {.kind = Kind::needless}; }
+  static Credential missing() { return {.kind = Kind::missing}; }
+  static Credential of(Ticket ticket) { return {.kind = Kind::ticket, .ticket = ticket}; }
+
+  bool operator==(const Credential&) const = default;
+  bool is_a_guests() const { return kind != Kind::no_guest; }
+  bool is_missing() const { return kind == Kind::missing; }
+  bool names_a_hold() const { return kind == Kind::ticket || kind == Kind::pair; }
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.kind, self.ticket, self.tenure, self.handoffs, self.is_heard, self.history);
+  }
+};
+
+using LinkHashes = decltype(LeaseRecord::links);
+
+// It is the same in all the handles that one process has of one file.
+struct GuestState {
+  Credential credential;  // once it has held the file, that of its own latest hold
+  bool is_holding = false;
+  bool has_held = false;
+  bool shares = false;  // the disk with another guest, whose writes it expects
+  // For its next hold. It is kept before the lease is written, and no change goes until that is.
+  Ticket drawn;
+  Ticket rings;        // of its last stop on a socket
+  LinkHashes links{};  // over which this hold may be migrating
+
+  bool operator==(const GuestState&) const = default;
+
+  static void fields(auto& codec, auto& self) {
+    codec(self.credential, self.is_holding, self.has_held, self.shares, self.drawn, self.rings,
+          self.links);
+  }
+};
+
+// Sixteen hexadecimal digits, as people and managers see it.
+std::string to_string(Ticket ticket);
+std::optional<Ticket> parse_ticket(std::string_view text);
+
+// One line, for a saved record.
+std::string to_string(const Credential& credential);
+std::optional<Credential> parse_credential(const std::string& text);
+
+}  // namespace atsfs
