@@ -1,0 +1,19 @@
+// Tells a disk that a guest's memory knows of from one that is plugged in later, which needs no
+// ticket.
+//
+// libvirt calls no hook for the second kind. So its hook lists the first kind, in a file that the
+// daemon of any volume can read: /run/atsfs/domains/BIRTH, or BIRTH-PID where births are not unique.
+// That is a JSON object, which has a list of paths within each volume, by the volume's id.
+//
+// Paths are listed, and not files, because QEMU opens a disk again by its name. Another file that
+// has got that name has not been plugged in.
+#pragma once
+
+#include "volume/volume.h"
+
+namespace atsfs {
+
+// False for a process that has no such list, and if anything cannot be read.
+Task<bool> is_plugged_in(Volume& volume, Process process, FileId file);
+
+}  // namespace atsfs
