@@ -43,8 +43,9 @@ Program guest_started_by(const char* command_line) {
         if (length < sizeof word) word[length++] = byte;
         continue;
       }
-      const std::string_view whole(word, std::exchange(length, 0));
-      if (whole == "-incoming" || whole == "--incoming") return Program::incoming_guest;
+      std::string_view whole(word, std::exchange(length, 0));
+      if (whole.starts_with("--")) whole.remove_prefix(1);
+      if (whole == "-incoming" || whole == "-loadstate") return Program::incoming_guest;
       ++words;
     }
   }

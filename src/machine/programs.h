@@ -22,7 +22,7 @@ class Programs {
 
   // `thread` is one of that process's, and must not exec or end meanwhile.
   Task<Program> identify(Process process, pid_t thread, uid_t user);
-  // Whether it has -incoming, whatever its executable. That is a sign, and no proof.
+  // Whether it has -incoming or -loadstate, whatever its executable. That is a sign, and no proof.
   Task<bool> says_it_is_incoming(pid_t thread, uid_t user);
 
  private:
