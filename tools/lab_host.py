@@ -32,11 +32,15 @@ def exported_files(mountpoint):
 
 
 def remove_witness(run_directory):
-    """The shared memory that dates a run directory (src/machine/host_lock.h), which would last until a reboot."""
+    """What dates a run directory (src/restart/spare_witness.h), and would last until a reboot."""
+    lock = Path(run_directory, "lock")
     with contextlib.suppress(OSError, struct.error):
-        [segment] = struct.unpack_from("i", Path(run_directory, "lock").read_bytes(), 16)
+        directory = "/dev/atsfs" if os.geteuid() == 0 else f"/dev/shm/atsfs-{os.geteuid()}"
+        Path(directory, f"{lock.stat().st_dev}-{lock.stat().st_ino}").unlink(missing_ok=True)
+        # The older programs that some tests run keep theirs in System V memory.
+        [segment] = struct.unpack_from("i", lock.read_bytes(), 16)
         rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
-        if any(row[1:4] == [str(segment), "600", "16"] for row in rows):
+        if segment and any(row[1:4] == [str(segment), "600", "16"] for row in rows):
             subprocess.run(["ipcrm", "--shmem-id", str(segment)], capture_output=True)
 
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/random.h>
-#include <sys/shm.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -19,38 +18,9 @@
 namespace atsfs {
 namespace {
 
-constexpr off_t version_offset = sizeof(uint64_t);      // after the token
-constexpr off_t witness_offset = 2 * sizeof(uint64_t);  // the id of its segment
+constexpr off_t version_offset = sizeof(uint64_t);  // after the token
 // The machine id, since a copy of the file is another lock; and two strings, each with its zero.
 constexpr off_t owner_offset = 64, mount_offset = owner_offset + sizeof(uint64_t);
-
-struct Witness {
-  uint64_t machine_id, word;
-};
-
-// Null unless we made the segment, and it is to stay. After a reboot its id may be anybody's.
-std::shared_ptr<Witness> attach(int segment) {
-  shmid_ds status;
-  if (shmctl(segment, IPC_STAT, &status) != 0 || status.shm_perm.cuid != geteuid() ||
-      status.shm_segsz != sizeof(Witness) || (status.shm_perm.mode & SHM_DEST)) {
-    return nullptr;
-  }
-  void* const place = shmat(segment, nullptr, 0);
-  if (intptr_t(place) == -1) return nullptr;
-  return {static_cast<Witness*>(place), shmdt};
-}
-
-// Null unless it is also that lock's.
-std::shared_ptr<Witness> attach_for(uint64_t machine_id, int segment) {
-  std::shared_ptr<Witness> witness = attach(segment);
-  return witness && witness->machine_id == machine_id ? witness : nullptr;
-}
-
-int segment_named_in(int lock) {
-  int segment = -1;
-  std::ignore = pread(lock, &segment, sizeof segment, witness_offset);
-  return segment;
-}
 
 bool lock_patiently(int descriptor) {
   for (int attempt = 0; attempt < 300; ++attempt) {
@@ -93,7 +63,7 @@ Result<std::unique_ptr<HostLock>> HostLock::acquire(const std::filesystem::path&
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
   std::string identity = fmt::format("{} {} {} {}", *token, boot, status.st_dev, status.st_ino);
   lock->machine_id_ = XXH3_64bits(identity.data(), identity.size()) | 1;
-  lock->witness_key_ = key_t(XXH3_64bits(path.data(), path.size()) | 1);
+  lock->name_ = fmt::format("{}-{}", status.st_dev, status.st_ino);
   return lock;
 }
 
@@ -106,36 +76,6 @@ uint64_t HostLock::saved_version() const {
 Status HostLock::set_saved_version(uint64_t version) {
   if (pwrite(descriptor_, &version, sizeof version, version_offset) == sizeof version) return ok();
   return fail_with_errno(Code::io, "cannot write to the run directory");
-}
-
-// A stranger's segment with that key counts too, since it would have kept ours from having it.
-bool HostLock::may_replace_a_lost_one() const {
-  return !attach_for(machine_id_, segment_named_in(descriptor_)) && shmget(witness_key_, 0, 0) >= 0;
-}
-
-Result<std::shared_ptr<uint64_t>> HostLock::attach_witness() {
-  const int named = segment_named_in(descriptor_), keyed = shmget(witness_key_, 0, 0);
-  const std::shared_ptr<Witness> found = attach_for(machine_id_, named);
-  if (found && named == keyed) return std::shared_ptr<uint64_t>(found, &found->word);
-
-  if (attach(keyed)) shmctl(keyed, IPC_RMID, nullptr);
-  int segment = shmget(witness_key_, sizeof(Witness), IPC_CREAT | IPC_EXCL | 0600);
-  if (segment < 0 && found) return std::shared_ptr<uint64_t>(found, &found->word);
-  if (segment < 0) segment = shmget(IPC_PRIVATE, sizeof(Witness), 0600);
-  const std::shared_ptr<Witness> witness = attach(segment);
-  if (!witness) {
-    return fail_with_errno(Code::io, "cannot make System V shared memory (see 'ipcs -m')");
-  }
-  witness->machine_id = machine_id_;
-  ATSFS_ASSERT(getrandom(&witness->word, sizeof witness->word, 0) == sizeof witness->word);
-  if (found) witness->word = found->word;  // an older version gave it no key
-  if (pwrite(descriptor_, &segment, sizeof segment, witness_offset) != sizeof segment) {
-    const auto failure = fail_with_errno(Code::io, "cannot write to the run directory");
-    shmctl(segment, IPC_RMID, nullptr);
-    return failure;
-  }
-  if (found) shmctl(named, IPC_RMID, nullptr);
-  return std::shared_ptr<uint64_t>(witness, &witness->word);
 }
 
 HostLock::Mount HostLock::last_mount() const {

@@ -22,6 +22,8 @@ class HostLock {
   ~HostLock();
 
   uint64_t machine_id() const { return machine_id_; }
+  // No other lock of this machine has it at the same time.
+  const std::string& name() const { return name_; }
   // Of the other files in its directory, or 0. See saved_state.h.
   uint64_t saved_version() const;
   Status set_saved_version(uint64_t version);
@@ -31,19 +33,13 @@ class HostLock {
   };
   Mount last_mount() const;
   void note_mount(const Mount& mount);
-  // A word that each holder of this lock leaves to the next. It is in System V shared memory, so no
-  // file that is put back takes it along. If it has been lost, it starts at random.
-  Result<std::shared_ptr<uint64_t>> attach_witness();
-  // Since the last boot, another lock has had this path: the witness's key follows from that, and
-  // so outlasts the directory. Ask before attach_witness(), which removes the evidence.
-  bool may_replace_a_lost_one() const;
 
  private:
   explicit HostLock(int descriptor) : descriptor_(descriptor) {}
 
   int descriptor_;
   uint64_t machine_id_ = 0;
-  key_t witness_key_ = 0;
+  std::string name_;
 };
 
 }  // namespace atsfs

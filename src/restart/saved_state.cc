@@ -7,6 +7,7 @@
 
 #include "base/hooks.h"
 #include "restart/memory_file.h"
+#include "restart/spare_witness.h"
 
 namespace atsfs {
 namespace {
@@ -31,9 +32,9 @@ bool must_drop_files(const HostLock& lock) {
 // Front ends own their descriptors by a hash.
 constexpr StoredFdId witness_id{0, 1};
 
-// The spare can be removed, used up or out of our namespace, so it has a say only with no keeper.
+// The spare can be removed, or be out of our namespace, so it has a say only with no keeper.
 Result<MappedMemory::Witnesses> find_witnesses(HostLock& lock, FdStore& keeper) {
-  const Result<std::shared_ptr<uint64_t>> spare = lock.attach_witness();
+  const Result<std::shared_ptr<uint64_t>> spare = attach_spare_witness(lock);
   if (!spare) spdlog::warn("{}; guests outlast only a restart", spare.error().message);
   const auto closer = std::make_shared<BackgroundCloser>();
   std::shared_ptr<MemoryFile> file =
@@ -63,10 +64,6 @@ Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::
                                                      HostLock& lock, StoredFds inherited) {
   std::unique_ptr<SavedState> state(new SavedState(loop, run_directory, std::move(inherited)));
   TRY(state->drop_files_of_another_version(lock));
-  if (lock.may_replace_a_lost_one()) {
-    spdlog::warn("{} has been removed or replaced since the last boot", run_directory.native());
-    state->save_a_census();
-  }
   ASSIGN(MappedMemory::Witnesses witnesses, find_witnesses(lock, state->descriptors_));
   ASSIGN(state->restart_record_,
          MappedMemory::open(run_directory / restart_record_file, std::move(witnesses)));

@@ -1,13 +1,11 @@
 #include "restart/saved_state.h"
 
 #include <gmock/gmock.h>
-#include <sys/shm.h>
 #include <unistd.h>
-
-#include <fstream>
 
 #include "base/units.h"
 #include "restart/memory_file.h"
+#include "restart/spare_witness.h"
 
 namespace atsfs {
 namespace {
@@ -18,9 +16,7 @@ using testing::IsEmpty;
 class Saved : public testing::Test {
  protected:
   ~Saved() override {
-    int witness = -1;
-    std::ifstream(directory_ / "lock").seekg(16).read(reinterpret_cast<char*>(&witness), 4);
-    shmctl(witness, IPC_RMID, nullptr);
+    std::filesystem::remove(path_of_spare_witness(*lock_));
     std::filesystem::remove_all(directory_);
   }
 

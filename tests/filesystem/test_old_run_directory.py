@@ -76,7 +76,7 @@ def test_a_guest_goes_on_with_its_writes_unless_the_run_directory_is_older(new_l
 
 
 @pytest.mark.parametrize("without_guard", [None, "keeper_holds_the_witness"])
-def test_restarts_need_no_system_v_memory(new_lab, start_program, without_guard):
+def test_restarts_need_no_spare_witness(new_lab, start_program, without_guard):
     host, = new_lab(without_guard=without_guard).hosts
     writer = open_with_an_unflushed_write(host, start_program(host))
     for _ in range(2):
@@ -109,7 +109,7 @@ def test_with_no_keeper_the_spare_vouches_for_the_run_directory(new_lab, ending)
     assert "no guest goes on" not in host.start().log_text()
 
 
-def test_a_host_that_can_make_no_system_v_memory_mounts_and_restarts(new_lab, start_program):
+def test_a_host_that_can_make_no_system_v_memory_restarts_and_outlasts_a_stop(new_lab, start_program):
     lab = new_lab()
     host, = lab.hosts
     host.stop()
@@ -119,6 +119,9 @@ def test_a_host_that_can_make_no_system_v_memory_mounts_and_restarts(new_lab, st
     wrapper.chmod(0o755)
     host.program = str(wrapper)
     writer = open_with_an_unflushed_write(host.start(), start_program(host))
-    assert "cannot make System V" in host.log_text()
     host.kill_daemon(RESTART).start()
     assert writer.ask("os.fsync(f) or os.pread(f, 1, 0)") == b"O"
+    writer.do("os.close(f)")
+    host.stop()
+    earlier = host.log_text()
+    assert "no guest goes on" not in host.start().log_text().removeprefix(earlier)

@@ -9,7 +9,6 @@ from cast import comes_true, outcome
 from stuck_notice import export_with_a_stuck_notice
 
 from known_issues import expect, known_issue
-from lab_host import remove_witness
 from mounted import data_ranges, opened
 from processes import wait_until
 
@@ -26,15 +25,6 @@ def outlives_a_restart(host, guest, seconds=12):
 
     guest.begin(SAVE)
     return comes_true(has_answered, seconds) and guest.answer() is None
-
-
-@known_issue("with no keeper, only System V memory shows that the run directory is the latest")
-def test_a_stop_and_a_start_need_no_system_v_memory(cast):
-    host, = cast.lab(hosts=1).hosts
-    (host.mount / "image").write_bytes(b"A")
-    host.stop()
-    remove_witness(host.run_directory)
-    expect("no guest goes on" not in host.start().log_text(), "the run directory was not believed")
 
 
 def destroy_root_page(lab, sector):
