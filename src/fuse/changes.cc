@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/hooks.h"
+#include "fuse/backing_files.h"
 #include "map/content.h"
 
 namespace atsfs::fuse {

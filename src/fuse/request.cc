@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 
 #include "base/hooks.h"
+#include "fuse/backing_files.h"
 #include "guest/set_aside_image.h"
 #include "machine/process.h"
 

@@ -156,14 +156,6 @@ void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_name_operations(fuse_lowlevel_ops& operations);
 
 // For close(2), which drops all of a process's POSIX locks on the file.
-// After an open, for a guest that may take no locks: keeps writers off a file that it only reads.
-Task<Status> lock_for_guest(Opening& opening, bool is_for_writing);
-// Before the first change through an opening of a guest. That guest runs, so a file that it has
-// open only to read, with no locks, is not its own disk, waiting for a switchover or left after
-// one. A later change would not show that: a source writes one disk as it gives up another. But a
-// file that the guest formats becomes an overlay only later, so its growth counts until a base is
-// found.
-Task<> lock_backing_files(OpenFiles& files, Opening& changing);
 Task<Status> drop_locks(Opening& opening, LockOwner owner, bool is_inherited);
 
 }  // namespace atsfs::fuse
