@@ -121,6 +121,7 @@ Task<Status> Daemon::run() {
   if (is_successor) earlier_lives = load_lives(lives);
   CO_TRY(co_await rejoiner_.join(std::move(inherited_files), earlier_lives));
   save_lives(lives, std::move(earlier_lives), volume()->incarnation());
+  vouchers_.age(*volume());
   std::shared_ptr<Volume> heir = volume();
   TaskGroup rejoining(loop_);
   rejoining.spawn(stay_joined());
@@ -281,6 +282,7 @@ bool Daemon::announce_stopped_guests() {
 // none need not look again, until it strands one itself or one is left over.
 Task<> Daemon::watch_stopped_guests() {
   for (Incarnation without_any; !stopping_;) {
+    vouchers_.age(*volume());
     const Incarnation life = volume()->incarnation();
     std::vector<Token> idle = idle_guests();
     if (life == without_any && volume()->stranded_guests().empty() &&
@@ -301,6 +303,7 @@ Task<Status> Daemon::stay_joined() {
   };
   auto begin_anew = [this] {
     save_lives(saved_state_.records(RecordKind::lives), {}, volume()->incarnation());
+    vouchers_.age(*volume());
     if (mount_ && !stopping_) announce_stopped_guests();
   };
   Status status = co_await rejoiner_.stay_joined(end_its_locks, begin_anew);

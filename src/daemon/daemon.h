@@ -60,6 +60,7 @@ class Daemon final : public Host {
   SavedState& saved_state() override { return saved_state_; }
   Activity& activity() override { return activity_; }
   CapWatch& cap_watch() override { return cap_watch_; }
+  LeftVouchers& vouchers() override { return vouchers_; }
   MountPins& mount_pins() override { return mount_pins_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
   bool is_exported_to(Process process) override;
@@ -91,6 +92,7 @@ class Daemon final : public Host {
   TaskGroup watching_caps_{loop_}, trying_{loop_};
   MountPins mount_pins_;
   SavedState& saved_state_;
+  LeftVouchers vouchers_{saved_state_.records(RecordKind::vouchers)};
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
   ControlServer control_;
   std::vector<std::unique_ptr<Service>> services_;

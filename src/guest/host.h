@@ -8,6 +8,7 @@
 #include "base/event_loop.h"
 #include "guest/activity.h"
 #include "guest/cap_watch.h"
+#include "guest/left_vouchers.h"
 #include "guest/worker_pool.h"
 #include "locks/byte_locks.h"
 #include "machine/control.h"
@@ -29,6 +30,7 @@ class Host {
   virtual SavedState& saved_state() = 0;
   virtual Activity& activity() = 0;
   virtual CapWatch& cap_watch() = 0;
+  virtual LeftVouchers& vouchers() = 0;
   virtual MountPins& mount_pins() = 0;
   // Front ends share a host's leases, so they keep each other off an image through these locks.
   // A file's locks last for as long as anyone holds the pointer.

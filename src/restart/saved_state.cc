@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr const char* restart_record_file = "unflushed";
 const char* directory_of(RecordKind kind) {
   if (kind == RecordKind::census) return "census";
+  if (kind == RecordKind::vouchers) return "vouchers";
+  if (kind == RecordKind::links) return "links";
   if (kind == RecordKind::lives) return "lives";
   if (kind == RecordKind::unexported_guests) return "unexported";
   if (kind == RecordKind::forced_off_guests) return "forced-off";

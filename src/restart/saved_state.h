@@ -38,7 +38,16 @@ extern const uint32_t saved_state_version;
 // Unless this program can take over from one that has saved its state in `version`.
 Status check_saved_state_version(uint64_t version, const std::filesystem::path& mountpoint);
 
-enum class RecordKind { exports, guest_files, lives, unexported_guests, forced_off_guests, census };
+enum class RecordKind {
+  exports,
+  guest_files,
+  lives,
+  unexported_guests,
+  forced_off_guests,
+  census,
+  vouchers,
+  links
+};
 
 class SavedState {
  public:
