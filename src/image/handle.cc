@@ -3,7 +3,7 @@
 #include "base/hooks.h"
 #include "image/image.h"
 #include "image/late_buffer.h"
-#include "lease/stranded_guests.h"
+#include "lease/successor.h"
 
 namespace atsfs {
 namespace {
@@ -31,20 +31,6 @@ bool has_moved_on(Handle& handle, const View& view) {
   return handle.user().reads_only_its_own() && handle.image().has_moved_on(handle.token(), view);
 }
 
-Task<Result<std::optional<StrandedGuest>>> look_for_stale_guest(std::shared_ptr<Image> image,
-                                                                bool is_held) {
-  const LeaseRecord lease = image->lease_holder().basis();
-  ImageContext& context = image->context();
-  if (!lease.has_stranded_guests()) co_return std::nullopt;
-  for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
-    CO_TRY(co_await context.registry.refresh());
-    const auto stale =
-        find_stale_guest(lease, image->id(), is_held, context.registry, context.geometry());
-    if (!stale || !stale->is_mounted || context.has_passed(deadline)) co_return stale;
-    CO_TRY(co_await context.session.sleep(look_for_a_guests_end));
-  }
-}
-
 // Runs `ask(content, is_leased)` until its answer is known to be true.
 template <typename Ask>
 Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = nullptr) {
@@ -60,7 +46,7 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
       if (!deadline) deadline = image.context().deadline(wait_for_a_lasting_view);
       CO_TRY(co_await session.sleep(pause_between_views));
     }
-    if (user.is_refused_reads()) co_return fail(disk_has_moved_on());
+    if (image.refuses_reads(user)) co_return fail(disk_has_moved_on());
     if (auto pass = image.try_read()) {
       Result<uint64_t> result = co_await ask(**pass, true);
       if (!session.is_vouched_for(asked)) CO_TRY(co_await session.vouch_for(asked));
@@ -88,9 +74,9 @@ Task<Result<uint64_t>> take_and_read(Content& content, uint64_t offset, LateBuff
   co_return co_await content.read(offset, {&memory, 1});
 }
 
-// Runs `apply(content)` under the writer lease.
+// Runs `apply(content)` under the writer lease. See Image::begin_change() for `spares`.
 template <typename Apply>
-Task<Status> change(Handle& handle, Apply apply) {
+Task<Status> change(Handle& handle, Apply apply, std::optional<uint64_t> spares = std::nullopt) {
   Image& image = handle.image();
   User& user = handle.user();
   if (user.is_suspended) co_return fail(suspended(user));
@@ -98,7 +84,7 @@ Task<Status> change(Handle& handle, Apply apply) {
   const HostSession::Moment asked = session.moment();
   std::optional<Pass> pass = image.try_change(user);
   if (!pass) {
-    CO_ASSIGN(Pass granted, co_await image.begin_change(user));
+    CO_ASSIGN(Pass granted, co_await image.begin_change(user, spares));
     pass.emplace(std::move(granted));
   }
   if (user.has_changed && !user.token.has_changed) handle.note_lease();
@@ -146,11 +132,6 @@ WriteMark Handle::write_mark() const {
   return {root.write_count, root.last_writer};
 }
 
-Tenure Handle::own_tenure() const {
-  const Lease& lease = image_->lease_holder().lease();
-  return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
-}
-
 const Token& Handle::token() const {
   ATSFS_ASSERT(user_);
   return user_->token;
@@ -180,6 +161,7 @@ void Handle::give_to_a_guest() {
 
 void Handle::open_for_writing() {
   user_->amend([](Token& next) { next.is_open_for_writing = next.was_open_for_writing = true; });
+  image_->watch_for_arrivals();
 }
 
 Task<Status> Handle::open_as_backing_file() {
@@ -188,7 +170,7 @@ Task<Status> Handle::open_as_backing_file() {
   const LeaseRecord& lease = image->lease_holder().basis();
   // A named host's QEMU is a migration's target.
   const bool is_a_rival =
-      lease.last_holder != context.host && lease.successor != context.session.self();
+      lease.last_holder != context.host && successor_of(lease, context) != context.session.self();
   const bool must_tell = is_a_rival && context.session.has(Feature::handoffs) &&
                          may_await_a_resume(lease, context.registry);
   co_return must_tell ? co_await image->lease_holder().note_sharing() : ok();
@@ -211,17 +193,6 @@ void Handle::note_fence() {
   user_->amend([](Token& next) { next.was_fenced = true; });
 }
 
-void Handle::note_opened() {
-  user_->token.opened_during = image_->writers_tenure();
-  const LeaseRecord& lease = image_->lease_holder().basis();
-  HostSession& session = image_->context().session;
-  user_->token.opened_before = Tenure{lease.tenure.value + 1};
-  user_->token.handoffs_at_open = lease.handoffs;
-  user_->token.is_too_late = is_too_late_to_arrive(lease, image_->context().registry,
-                                                   session.self(), session.beat_interval());
-  note_lease();
-}
-
 void Handle::note_lease() {
   user_->amend([&](Token& next) {
     next = having_seen(next, image_->finding());
@@ -233,15 +204,8 @@ void Handle::note_unlocked() {
   if (!is_suspended()) user_->amend([](Token& next) { next.has_lock = false; });
 }
 
-Status Handle::begin_run(const Migration& migration) {
+Status Handle::begin_run() {
   TRY(check_awake());
-  Finding disk = image_->finding();
-  disk.migration = migration;
-  const Verdict verdict = judge(token(), disk, Occasion::run);
-  if (verdict != Verdict::go_on) {
-    user_->amend([](Token& next) { next.stage = Stage::superseded; });
-    return fail(explain(verdict));
-  }
   user_->amend([](Token& next) {
     next.has_run = true;
     next.has_handed_over = false;
@@ -249,124 +213,36 @@ Status Handle::begin_run(const Migration& migration) {
   return ok();
 }
 
-bool Handle::has_stranded_guests() const {
-  return image_->lease_holder().basis().has_stranded_guests();
-}
-
-// A holder's target does not wait to hear whether that guest has just ended, or been refused.
-Task<bool> Handle::may_await_a_left_over_guest() {
-  const bool is_held = is_held_for(Access::exclusive);
-  const std::shared_ptr<Image> image = image_;
-  ImageContext& context = image->context();
-  for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
-    LeaseRecord lease = image->lease_holder().basis();
-    auto is_listed = [&] {
-      return std::ranges::count(lease.stranded, left_over, &Hold::tenure) > 0;
-    };
-    if (is_held || !is_listed()) co_return is_listed();
-    Status looked = co_await context.registry.refresh();
-    if (looked) forget_ended_guests(lease, image->id(), context.registry, context.geometry());
-    if (!is_listed() || context.has_passed(deadline)) co_return is_listed();
-    looked = co_await context.session.sleep(look_for_a_guests_end);
-    if (!looked) co_return true;
-    (void)co_await image->refresh();
-  }
-}
-
-bool Handle::may_await_a_guest_of_another_history() const {
-  return !is_held_for(Access::exclusive) &&
-         std::ranges::any_of(image_->lease_holder().basis().stranded,
-                             [](Hold hold) { return hold != Hold{} && hold.tenure == Tenure{}; });
-}
-
-// While that guest's host is away, the one that was started in its place must be free to migrate.
-Task<Status> Handle::check_source(bool is_for_writing, bool is_held) {
-  const bool is_named =
-      image_->lease_holder().basis().successor == image_->context().session.self();
-  CO_ASSIGN(const auto stale, co_await look_for_stale_guest(image_, is_held));
-  if (!stale || !guard("stranded_guest_gets_no_target")) co_return ok();
-  if (is_held && !stale->is_mounted) co_return ok();
-  if (!is_for_writing && !is_held && !is_named) {
-    user_->amend([](Token& next) { next.may_only_read = true; });
-    co_return ok();
-  }
-  const std::string host =
-      name_of(image_->context().registry, image_->context().geometry(), stale->host);
-  if (stale->is_mounted) {
-    co_return fail(Code::superseded,
-                   "no guest can migrate to this image while one that remembers an older disk may "
-                   "live on {}. Run 'atsfs resume' there, and end the processes that 'atsfs "
-                   "status' still lists, or that its log calls left over",
-                   host);
-  }
-  co_return fail(
-      Code::superseded,
-      "no host holds this image, so this QEMU may be waiting for a guest that lost it on "
-      "{}. If that has ended, run 'atsfs handoff IMAGE --forget-lost-guests'",
-      host);
-}
-
 bool Handle::is_held_for(Access access) const {
   const LeaseRecord& lease = image_->lease_holder().basis();
   const ImageContext& context = image_->context();
-  if (access == Access::exclusive)
-    return !lease.background && !context.registry.has_ended(lease.writer);
+  if (access == Access::exclusive) return is_being_written(lease, context.registry);
   return image_->lease_holder().lease().is_reader() ||
          find_other_reader(lease, context.registry, context.session.self());
 }
 
 bool Handle::is_being_handed_here() const {
-  return image_->lease_holder().basis().successor == image_->context().session.self() &&
-         is_being_handed_over();
+  const ImageContext& context = image_->context();
+  return successor_of(image_->lease_holder().basis(), context) == context.session.self();
 }
 
 bool Handle::is_being_handed_over() const {
-  return has_successor(image_->lease_holder().basis(), image_->context().registry);
+  return bool(successor_of(image_->lease_holder().basis(), image_->context()));
 }
 
-void Handle::strand() {
-  ImageContext& context = image_->context();
-  if (is_suspended() || !token().needs_writer() || !context.session.has(Feature::stale_guests))
-    return;
-  context.stranded.push_back(token());
-  context.heartbeat.bulletin().stopped_on |= bit_of_file(id());
-  image_->lease_holder().note_stranded_guest();
-}
+void Handle::strand() { user_->is_stranded = true; }
 
 Status Handle::reopen(const Handle& earlier) {
   ATSFS_ASSERT(earlier.id() == id());
   const bool needs_a_resume = earlier.is_suspended() && guard("suspended_disk_is_not_reopened");
   if (needs_a_resume) return fail(suspended(*earlier.user_));
   user_->amend([&](Token& next) { next = having_reopened(next, earlier.token()); });
+  user_->links = earlier.user_->links;
   return ok();
 }
 
 void Handle::hand_over() {
-  user_->amend([&](Token& next) {
-    if (std::exchange(next.has_handed_over, true)) return;
-    next.seen_at_hand_over = user_->is_suspended ? next.seen : image_->finding().last_written_in;
-  });
-}
-
-void Handle::note_cancellation(bool has_failed) {
-  const bool is_owed = has_failed && guard("failed_cancellation_is_owed");
-  user_->amend([=](Token& next) { next.owes_a_cancellation = is_owed; });
-  if (is_owed) recall_shortcut();
-}
-
-Task<Status> Handle::let_go() {
-  user_->amend([](Token& next) { next.has_let_go = true; });
-  if (is_suspended()) co_return ok();
-  recall_shortcut();
-  user_->forget_changes();
-  const std::shared_ptr<Image> image = image_;
-  co_return co_await image->lease_holder().settle();
-}
-
-bool Handle::count_seek() {
-  if (token().seeks > 0 && !token().awaits_a_switchover()) return true;
-  user_->amend([](Token& next) { ++next.seeks; });
-  return false;
+  user_->amend([](Token& next) { next.has_handed_over = true; });
 }
 
 // With auto-read-only, QEMU opens the file to write only after this. An error of the array's would
@@ -412,12 +288,12 @@ Task<Result<uint64_t>> Handle::read(uint64_t offset, LateBuffer& into) {
 
 Task<Status> Handle::prepare_change() {
   CO_TRY(check_awake());
-  if (!can_change_at_once()) CO_TRY(co_await image_->begin_change(*user_));
+  if (!can_change_at_once()) CO_TRY(co_await image_->prepare_change(*user_));
   note_lease();
   co_return ok();
 }
 
-bool Handle::can_change_at_once() const { return image_->try_change(*user_).has_value(); }
+bool Handle::can_change_at_once() const { return image_->is_prepared(*user_); }
 
 bool Handle::is_held_up() const {
   return image_->lease_holder().is_contested() ||
@@ -445,7 +321,7 @@ Task<Status> Handle::sync() {
 }
 
 Task<Status> Handle::truncate(uint64_t size) {
-  return change(*this, [=](Content& content) { return content.truncate(size); });
+  return change(*this, [=](Content& content) { return content.truncate(size); }, size);
 }
 
 Task<Status> Handle::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
@@ -454,8 +330,9 @@ Task<Status> Handle::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool 
 }
 
 Task<Status> Handle::reserve(uint64_t offset, uint64_t length, bool keep_size) {
-  return change(*this,
-                [=](Content& content) { return content.reserve(offset, length, keep_size); });
+  return change(
+      *this, [=](Content& content) { return content.reserve(offset, length, keep_size); },
+      UINT64_MAX);
 }
 
 Task<Result<uint64_t>> Handle::seek_data(uint64_t offset) {

@@ -7,9 +7,7 @@
 // A handle that was open when this host gave the lease up is refused changes and exclusive access,
 // with Code::superseded, once another host has written, unless it has asked for a lock (src/locks).
 //
-// A guest that takes no locks migrates by its first change on the successor that a handoff has
-// named. The source then lets go, and its handles never write again. See successor_watch.h. Nor
-// does its guest read again, for it would take the target's blocks for its own.
+// A guest is judged by its ticket instead: see tickets.h.
 //
 // A handle outlives its incarnation, and as a Token even its process. From a fence until it has
 // been woken in a later incarnation (waking.h) it is suspended: requests fail with Code::fenced.
@@ -53,10 +51,8 @@ class Handle {
   uint64_t size() const;
   bool is_leased() const;
   WriteMark write_mark() const;
-  Tenure own_tenure() const;  // of this host's writer lease, or 0
 
-  // Takes the writer lease as a change would, and changes nothing. Then size() is exact, and
-  // write_mark() is this tenure's.
+  // Takes the writer lease as a change would, and changes nothing. Then size() is exact.
   Task<Status> prepare_change();
   bool can_change_at_once() const;
   // Some request to this file is waiting for another host, or for space that no free region has.
@@ -94,37 +90,19 @@ class Handle {
   // It has no such lock any more. One that ended with a fence is never forgotten.
   void note_unlocked();
 
-  // As a guest's disk. The guest has the lease and is about to run, if the verdict lets it. A
-  // refusal supersedes the handle.
-  Status begin_run(const Migration& migration = {});
-  // Just after an open: its lease lists a guest that has lost the file. See
-  // lease/stranded_guests.h.
-  bool has_stranded_guests() const;
-  Task<bool> may_await_a_left_over_guest();  // likewise
-  // Likewise, one that remembers another history of the LUN, and no live host holds the file.
-  bool may_await_a_guest_of_another_history() const;
-  // Just after the open of a guest that waits for a migration. Code::superseded if such a one may
-  // be its source. A file that it may only ever read, as beneath an overlay, is left to it for
-  // that.
-  // `is_held` is whether a live host held it for writing at the open.
-  Task<Status> check_source(bool is_for_writing, bool is_held);
+  // As a guest's disk. The guest has the lease and is about to run.
+  Status begin_run();
   // Just after an open: some host has a lease of that kind, and has not ended.
   bool is_held_for(Access access) const;
   bool is_being_handed_here() const;  // likewise: a handoff names this host
   bool is_being_handed_over() const;  // or any
-  // Its guest loses it, and lives on.
+  // Its guest loses it, and lives on. So its close enters no ticket.
   void strand();
   // The guest has opened its disk again, and is no wiser than it was through `earlier`.
   // Code::fenced if that is suspended, for only a resume may let the guest near the file again.
   Status reopen(const Handle& earlier);
   // The guest has stopped, and may go on elsewhere, or in another process of this host.
   void hand_over();
-  // For each seek to the end but a resize's. True if QEMU has made it before at its open, and at
-  // its arrival if it had one.
-  bool count_seek();
-  // The outcome of Volume::note_running_on(). To fail the seek would keep the guest from running.
-  void note_cancellation(bool has_failed);
-  Task<Status> let_go();  // it never writes again, nor does its guest read
   // Its guest had given the file up, and takes it up again. Code::superseded if it has moved on.
   Task<Status> check_may_go_on();
 
@@ -164,8 +142,7 @@ class Handle {
   }
   Semaphore& waking() { return waking_; }
   Status check_awake() const;
-  void note_opened();
-  void note_lease();  // its user has been given one
+  void note_lease();  // it has been opened, or its user has been given one
   // Suspends it in a later incarnation. The Image that it leaves must outlive its last requests.
   std::shared_ptr<Image> move_to(std::shared_ptr<Image> image);
 

@@ -8,6 +8,7 @@ namespace {
 
 // Long enough for the kernel to tell the last holder's daemon of a close that has returned.
 constexpr Duration lease_wait = 2s;
+constexpr Duration look_for_a_neighbours_end = 20ms;
 constexpr int max_refresh_attempts = 64;
 
 Error superseded() { return explain(Verdict::written); }
@@ -19,20 +20,29 @@ Purpose purpose_of(const User& user, Access access) {
   return user.is_suspended && user.token.access != access ? Purpose::write : Purpose::lock;
 }
 
-// Only a change can be a guest's arrival.
+// Only a change can be the arrival of a guest with no locks.
 Claimant claimant_of(const User& user, Purpose purpose, const HostSession& session) {
   const Token& token = user.token;
-  if (purpose != Purpose::write || !session.has(Feature::handoffs))
-    return {.program = token.program, .is_being_woken = user.is_suspended};
-  const bool is_fresh = token.stage == Stage::fresh || !guard("only_a_new_handle_asks");
-  return {.age = is_fresh ? Claimant::Age::fresh : Claimant::Age::old,
-          .handoffs_at_open =
-              token.is_open_for_writing ? std::optional(token.handoffs_at_open) : std::nullopt,
-          .is_too_late = token.is_too_late,
-          .program = token.program,
-          .is_being_woken = user.is_suspended,
-          .arrived_during = token.is_yet_to_arrive() ? token.opened_during : Tenure{},
-          .harmless_cancellation = token.harmless_cancellation()};
+  Claimant claimant{.is_open_for_writing = token.is_open_for_writing,
+                    .program = token.program,
+                    .is_being_woken = user.is_suspended};
+  if (purpose == Purpose::write && session.has(Feature::handoffs))
+    claimant.age = token.stage == Stage::fresh ? Claimant::Age::fresh : Claimant::Age::old;
+  if (token.guest.is_holding) claimant.kept = token.guest.credential.ticket;
+  return claimant;
+}
+
+bool lacks_its_hold(const User& user) {
+  const GuestState& guest = user.token.guest;
+  return guest.credential.is_a_guests() && !guest.is_holding && !user.is_suspended;
+}
+
+bool begins_a_hold(const User& user, Purpose purpose) {
+  return (purpose == Purpose::write || purpose == Purpose::lock) && lacks_its_hold(user);
+}
+
+bool has_a_rival(const LeaseRecord& lease, const LeaseContext& context) {
+  return lease.writer && !lease.background && lease.last_holder != context.host;
 }
 
 // Holds for the workers what each of their requests would hold on the core.
@@ -54,7 +64,9 @@ Image::Image(ImageContext& context, FileId id)
       id_(id),
       lease_holder_(context, id, users_),
       views_(context, id, lease_holder_),
-      watch_(context, id, lease_holder_, users_) {}
+      hold_keeper_(context, lease_holder_),
+      watch_(context, id, lease_holder_, users_),
+      arrival_watch_(*this, users_) {}
 
 bool Image::is_writer() const {
   return lease_holder_.lease().is_writer() && lease_holder_.state() != ImageState::withdrawing;
@@ -70,8 +82,7 @@ std::optional<Pass> Image::try_read() {
 }
 
 std::optional<Pass> Image::try_change(const User& user) {
-  if (!user.has_changed || user.token.owes_a_cancellation || !content()->is_touched() ||
-      !session_.is_confirmed()) {
+  if (!user.has_changed || !user.is_clear || !content()->is_touched() || !session_.is_confirmed()) {
     return std::nullopt;
   }
   return lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
@@ -80,7 +91,7 @@ std::optional<Pass> Image::try_change(const User& user) {
 std::shared_ptr<Shortcut> Image::shortcut(const User& user) {
   if (session_.device().workers() == 0 || !session_.fencing().allows_workers() || user.is_suspended)
     return nullptr;
-  if (user.is_refused_reads()) return nullptr;
+  if (refuses_reads(user)) return nullptr;
   std::optional<Pass> pass = user.token.has_changed ? try_change(user) : std::nullopt;
   const auto reach = pass ? Shortcut::Reach::reads_and_writes : Shortcut::Reach::reads;
   if (!pass) pass = try_read();
@@ -101,7 +112,8 @@ void Image::recall_shortcut(const User& user) {
   if (content()) content()->shortcuts().recall(user);
 }
 
-void Image::remove_user(const User& user) {
+void Image::remove_user(User& user) {
+  lease_holder_.holds().note_leaving(user);
   recall_shortcut(user);
   users_.remove(user);
 }
@@ -112,15 +124,18 @@ Task<Result<std::optional<View>>> Image::view() {
   co_return co_await views_.get();
 }
 
+bool Image::is_bad(const GuestState& guest, const LeaseRecord& lease, Tenure written_in) const {
+  return !guest.is_holding &&
+         proof_of(guest, lease, written_in, context_.lineage.history) == Proof::bad;
+}
+
 bool Image::has_moved_on(const Token& token, const View& view) const {
   const LeaseRecord& lease = view.basis;
-  const bool has_rival = lease.writer && !lease.background && lease.last_holder != context_.host;
   const Finding disk{.last_written_in = view.content->root().last_writers_tenure,
-                     .being_written_in = has_rival ? lease.tenure : Tenure{},
-                     .last_writer = view.content->root().last_writer,
-                     .carried_on = lease.carried_on,
-                     .cancellation = lease.last_cancellation,
-                     .arrival = lease.last_arrival_on_other_than(context_.host)};
+                     .being_written_in = has_a_rival(lease, context_) ? lease.tenure : Tenure{},
+                     .last_writer = view.content->root().last_writer};
+  if (token.guest.credential.is_a_guests())
+    return is_bad(token.guest, lease, std::max(disk.last_written_in, disk.being_written_in));
   return judge(token, disk, Occasion::read) != Verdict::go_on;
 }
 
@@ -128,21 +143,24 @@ Task<Result<bool>> Image::has_overtaken(Token token) {
   CO_ASSIGN(const std::optional<View> seen, co_await view());
   if (seen) co_return has_moved_on(token, *seen);
   if (!try_read()) co_return fail(lease_is_changing());
+  if (token.guest.credential.is_a_guests())
+    co_return is_bad(token.guest, lease_holder_.with_ended_holds(), lease_holder_.written_in());
   co_return judge(token, finding(), Occasion::lease) != Verdict::go_on;
 }
 
-Task<Result<bool>> Image::is_only_cancelled(Token token) {
-  const std::optional<uint32_t> harmless = token.harmless_cancellation();
-  if (!harmless) co_return false;
-  CO_ASSIGN(const std::optional<View> seen, co_await view());
-  if (!seen && !try_read()) co_return fail(lease_is_changing());
-  const LeaseRecord& lease = seen ? seen->basis : lease_holder_.basis();
-  const bool has_rival = lease.writer && !lease.background && lease.last_holder != context_.host;
-  const Tenure written_in = has_rival ? lease.tenure
-                            : seen    ? seen->content->root().last_writers_tenure
-                                      : finding().last_written_in;
-  co_return written_in < token.opened_before&& writers_cancellation(lease) <= *harmless &&
-      *harmless < lease.last_cancellation;
+bool Image::refuses_reads(const User& user) const {
+  const GuestState& guest = user.token.guest;
+  if (guest.is_holding || !user.reads_only_its_own()) return false;
+  if (user.is_superseded()) return true;
+  return guest.credential.names_a_hold() && !lease_holder_.is_viewed() && content() &&
+         is_bad(guest, lease_holder_.with_ended_holds(), lease_holder_.written_in());
+}
+
+Tenure Image::latest_possible_writer() const {
+  const LeaseRecord& lease = lease_holder_.basis();
+  const bool is_anothers =
+      lease.writer != session_.self() && is_being_written(lease, context_.registry);
+  return is_anothers ? lease.tenure : lease_holder_.written_in();
 }
 
 Task<Status> Image::refresh() {
@@ -158,55 +176,106 @@ Task<Status> Image::refresh() {
   co_return fail(lease_is_changing());
 }
 
-Tenure Image::writers_tenure() const {
-  const Lease& lease = lease_holder_.lease();
-  if (!lease_holder_.is_viewed()) return lease.is_foreground_writer() ? lease.tenure() : Tenure{};
-  const LeaseRecord& seen = lease_holder_.basis();
-  const bool is_stranded = std::ranges::any_of(seen.stranded, [&](Hold hold) {
-    return hold.host == seen.last_holder && hold.tenure != left_over &&
-           !seen.carried_on.is_anothers(seen.last_held_in, hold.tenure);
-  });
-  // As it was before the sweep, or before its host's daemon was stopped under its guest.
-  if (seen.is_abandoned || is_stranded) return seen.last_held_in;
-  return seen.writer && !seen.background ? seen.tenure : Tenure{};
-}
-
-// The caller marks the user as needing the lease before its next wait.
-Task<Status> Image::hold(User& user, Purpose purpose, Duration wait) {
+Task<Status> Image::take_lease(User& user, Purpose purpose, Duration deadline, bool is_hurried) {
   auto is_refused = [&] { return purpose != Purpose::read && user.is_superseded(); };
   if (is_refused()) co_return fail(superseded());
   // A local reader keeps out only a writer that is new, and is somebody else.
   const bool yields =
       purpose == Purpose::write && user.access != Access::shared && !user.is_suspended;
-  Status status = co_await lease_holder_.take(
-      purpose, context_.deadline(wait),
-      yields ? LeaseHolder::Readers::refuse : LeaseHolder::Readers::allow,
-      claimant_of(user, purpose, session_));
-  if (status && is_refused()) status = fail(superseded());
-  if (status && !(purpose == Purpose::remove && lease_holder_.condition() == Condition::damaged)) {
-    status = lease_holder_.usability();
+  const Bid bid{user.token.guest, user.links};
+  Claimant claimant = claimant_of(user, purpose, session_);
+  claimant.is_hurried = is_hurried;
+  if (begins_a_hold(user, purpose)) {
+    lease_holder_.holds().draw(user);
+    claimant.bid = &bid;
   }
-  if (!status) (void)co_await lease_holder_.settle();
-  co_return status;
+  CO_TRY(co_await lease_holder_.take(
+      purpose, deadline, yields ? LeaseHolder::Readers::refuse : LeaseHolder::Readers::allow,
+      claimant));
+  if (is_refused()) co_return fail(superseded());
+  if (purpose == Purpose::remove && lease_holder_.condition() == Condition::damaged) co_return ok();
+  co_return lease_holder_.usability();
 }
 
-Task<Result<Pass>> Image::begin_change(User& user) {
+// The caller marks the user as needing the lease before its next wait.
+Task<Status> Image::hold(User& user, Purpose purpose, Duration wait) {
+  for (const Duration deadline = context_.deadline(wait);;) {
+    const bool is_a_new_tenure = lease_holder_.state() != ImageState::writing;
+    Status status = co_await take_lease(user, purpose, deadline, wait == 0s);
+    const bool is_judged_here = status && begins_a_hold(user, purpose);
+    if (is_judged_here) {
+      ++user.beginnings;
+      status = co_await hold_keeper_.begin(user, purpose, is_a_new_tenure);
+      --user.beginnings;
+      if (status && context_.closing) status = fail(being_unmounted());
+    }
+    if (status) co_return status;
+    (void)co_await lease_holder_.settle();
+    if (!is_judged_here) co_return status;
+    co_await lease_holder_.forget_ended_lock();
+    if (!failed_with(status, Code::busy) || wait == 0s || context_.has_passed(deadline))
+      co_return status;
+    CO_TRY(co_await session_.sleep(look_for_a_neighbours_end));
+  }
+}
+
+Task<Status> Image::begin_hold(User& user) {
+  if (!lacks_its_hold(user)) co_return ok();
+  CO_TRY(co_await session_.confirmed());
+  CO_TRY(co_await hold(user, Purpose::write, 0s));
+  watch_for_successor();
+  co_return ok();
+}
+
+// The tenure's first change would void it.
+bool Image::must_keep_the_list() const {
+  const LeaseRecord& lease = lease_holder_.basis();
+  return lease.good_since < lease.tenure && has_good_tickets(lease, lease_holder_.written_in());
+}
+
+Task<Status> Image::ready_tickets(User& user, bool keeps_content) {
+  if (user.token.guest.drawn != Ticket{}) CO_TRY(co_await hold_keeper_.renew(user));
+  if (!keeps_content) co_return co_await hold_keeper_.clear_the_way(user);
+  if (must_keep_the_list()) CO_TRY(co_await hold_keeper_.keep_the_list());
+  co_return ok();
+}
+
+Task<Result<Pass>> Image::begin_change(User& user, std::optional<uint64_t> spares) {
+  CO_TRY(co_await session_.confirmed());
+  for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
+    CO_TRY(co_await hold(user, Purpose::write, lease_wait));
+    user.has_changed = true;
+    if (user.token.is_guests) user.amend([](Token& next) { next.has_written = true; });
+    const bool keeps_content = spares >= content()->size() && guard("growth_keeps_the_list");
+    if (!user.is_clear) {
+      const Status ready = co_await ready_tickets(user, keeps_content);
+      if (!user.has_changed) continue;  // a handoff has taken the lease from it
+      CO_TRY(ready);
+    }
+    std::optional<Pass> pass =
+        lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
+    if (!pass) continue;
+    watch_for_successor();
+    if (!(*pass)->is_touched()) CO_TRY(co_await (*pass)->touch());
+    if (user.is_clear || keeps_content) co_return std::move(*pass);
+  }
+  co_return fail(lease_is_changing());
+}
+
+// What follows may only grow the file, so good tickets stay so for now.
+Task<Status> Image::prepare_change(User& user) {
   CO_TRY(co_await session_.confirmed());
   CO_TRY(co_await hold(user, Purpose::write, lease_wait));
-  while (user.token.owes_a_cancellation) {
-    user.has_changed = true;
-    refuse_targets_of(user.token.process);
-    CO_TRY(co_await lease_holder_.note_running_on());
-    user.amend([](Token& next) { next.owes_a_cancellation = false; });
-    CO_TRY(co_await hold(user, Purpose::write, lease_wait));
-  }
   user.has_changed = true;
-  if (user.token.is_guests) users_.note_guests_change(user, finding(), writers_tenure());
-  std::optional<Pass> pass = lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
-  ATSFS_ASSERT(pass);
   watch_for_successor();
-  if (!(*pass)->is_touched()) CO_TRY(co_await (*pass)->touch());
-  co_return std::move(*pass);
+  if (!must_keep_the_list()) CO_TRY(co_await begin_change(user, UINT64_MAX));
+  co_return ok();
+}
+
+bool Image::is_prepared(const User& user) {
+  return user.has_changed && !lacks_its_hold(user) && session_.is_confirmed() &&
+         lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change) &&
+         (content()->is_touched() || must_keep_the_list());
 }
 
 Task<Status> Image::set_access(User& user, Access access) {
@@ -223,6 +292,7 @@ Task<Status> Image::set_access(User& user, Access access) {
   }
   const bool unlocks =
       std::exchange(user.access, access) == Access::exclusive && access != Access::exclusive;
+  if (unlocks) lease_holder_.holds().note_unlock(user);
   CO_TRY(co_await lease_holder_.settle());
   if (unlocks) co_await lease_holder_.forget_ended_lock();
   co_return ok();
@@ -244,11 +314,6 @@ Task<Status> Image::end_turn() {
   if (content()) content()->shortcuts().recall_all();
   CO_TRY(co_await lease_holder_.settle());
   co_return co_await publish();  // a user that takes no turns may keep the lease
-}
-
-void Image::refuse_targets_of(Process source) {
-  users_.refuse_targets_of(source);
-  if (content()) content()->shortcuts().recall_all();
 }
 
 Task<Status> Image::adopt(User& user) {

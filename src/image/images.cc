@@ -15,12 +15,25 @@ Task<Status> settle_image(std::shared_ptr<Image> image) {
 
 }  // namespace
 
-void Images::start() { context_.session.background().spawn(heed_notices()); }
+void Images::start() {
+  context_.pulses.look();
+  context_.session.background().spawn(heed_notices());
+}
 
 Task<> Images::heed_notices() {
+  bool had_tickets = false;
   while (co_await context_.heartbeat.next_tick() && !context_.closing) {
     context_.notices.tick();
-    for (const auto& [file, image] : images_) image->watch_for_successor();
+    context_.pulses.look();
+    const bool is_upgraded = std::exchange(had_tickets, context_.session.has(Feature::tickets)) !=
+                             context_.session.has(Feature::tickets);
+    for (const auto& [file, image] : images_) {
+      image->watch_for_successor();
+      image->watch_for_arrivals();
+      // That draws the tickets. After a failure, the next checkpoint writes them.
+      if (is_upgraded && image->lease_holder().holds().find_holder_beside(nullptr))
+        context_.session.background().spawn(settle_image(image));
+    }
   }
 }
 
@@ -44,12 +57,8 @@ Task<Result<std::unique_ptr<Handle>>> Images::open(FileId file) {
   if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());
   std::shared_ptr<Image> image = get(file);
   CO_TRY(co_await image->refresh());
-  if (image->lease_holder().has_a_name_to_inherit()) {
-    CO_TRY(co_await image->lease_holder().inherit_name());
-    CO_TRY(co_await image->refresh());
-  }
   auto handle = std::make_unique<Handle>(image);
-  handle->note_opened();
+  handle->note_lease();
   co_return handle;
 }
 
@@ -103,7 +112,7 @@ Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, uint
     CO_ASSIGN(bool won,
               co_await handle->image().create(handle->user(), sector_at(table, 2 * step)));
     if (!won) continue;
-    handle->note_opened();
+    handle->note_lease();
     co_return handle;
   }
   co_return nullptr;
@@ -165,16 +174,6 @@ Task<Status> Images::record_roots() {
     group.spawn(image->lease_holder().record_root());
   }
   co_return co_await group.join();
-}
-
-Task<Status> Images::strike_off_ended_guests() {
-  std::vector<std::shared_ptr<Image>> due;
-  for (const auto& [file, image] : images_) {
-    const Lease& lease = image->lease_holder().lease();
-    if (lease.is_held() && lease.lists_an_ended_guest()) due.push_back(image);
-  }
-  for (const auto& image : due) (void)co_await image->lease_holder().strike_off_ended_guests();
-  co_return context_.session.alive();
 }
 
 Task<Status> Images::close() {

@@ -24,8 +24,6 @@ class Images {
 
   // Checkpoints every changed map, and retries any release that failed.
   Task<Status> checkpoint();
-  // From the leases that this host holds. See lease/stranded_guests.h.
-  Task<Status> strike_off_ended_guests();
   // Releases every lease, for good.
   Task<Status> close();
 

@@ -38,6 +38,10 @@ LeaseHolder::LeaseHolder(ImageContext& context, FileId id, Users& users)
       session_(context.session),
       id_(id),
       users_(users),
+      holds_(context, users,
+             [this] {
+               if (content_) content_->shortcuts().recall_all();
+             }),
       lease_(context, id),
       admission_(session_.runtime()),
       steps_(session_.runtime()),
@@ -80,10 +84,7 @@ Finding LeaseHolder::finding() const {
           .last_written_in = content_->root().last_writers_tenure,
           .last_writer = content_->root().last_writer,
           .rival = basis().last_hold_by_other_than(context_.host),
-          .sharing = basis().last_sharing,
-          .carried_on = basis().carried_on,
-          .cancellation = basis().last_cancellation,
-          .arrival = basis().last_arrival_on_other_than(context_.host)};
+          .sharing = basis().last_sharing};
 }
 
 // Only what was read or written under this tenure is known to be durable.
@@ -153,22 +154,37 @@ Task<Status> LeaseHolder::take(Purpose purpose, Duration deadline, Readers reade
     CO_ASSIGN(const Lease::Attempt outcome, co_await attempt(purpose, readers, claimant));
     if (awaits_release()) continue;  // the last user has left meanwhile
     if (outcome.has_won) co_return session_.alive();
+    if (outcome.lack != Lease::Attempt::Lack::nothing) {
+      step.reset();
+      CO_TRY(co_await supply(outcome.lack, claimant));
+      continue;
+    }
     if (!guard("reads_pass_a_waiting_write")) kept_step = std::move(step);
     step.reset();
     CO_TRY(co_await contest.await_next_attempt(outcome));
   }
 }
 
+Task<Status> LeaseHolder::supply(Lease::Attempt::Lack lack, Claimant& claimant) {
+  if (lack == Lease::Attempt::Lack::a_settled_name) {
+    claimant.has_settled_the_name = true;
+    co_return co_await context_.settle_name(id_);
+  }
+  const LeaseRecord judged = lease_.record();
+  CO_ASSIGN(const auto root, co_await read_root(session_, id_, judged.has_root));
+  claimant.written = {root.page.last_writers_tenure, judged.last_held_in};
+  co_return ok();
+}
+
 Task<Result<Lease::Attempt>> LeaseHolder::attempt(Purpose purpose, Readers readers,
-                                                  Claimant claimant) {
+                                                  const Claimant& claimant) {
   ATSFS_ASSERT(is_in_a_step());
   if (state_ == withdrawing) CO_TRY(co_await release());
   if (context_.closing) co_return fail(being_unmounted());
   // A source is a reader between the two unlocks by which it gives its image up.
   const bool would_stay_in_the_way = state_ == reading && purpose == Purpose::read &&
                                      lease_.record().last_holder == context_.host &&
-                                     is_kept_from_reader(lease_.record(), context_.registry,
-                                                         session_.self(), context_.host, claimant);
+                                     is_kept_from_reader(lease_.record(), context_, claimant);
   if (would_stay_in_the_way) co_return fail(Code::busy, "this file is being migrated; try again");
   if (suffices_for(purpose)) {
     if (must_load_again()) co_await load();
@@ -195,6 +211,7 @@ Task<Result<Lease::Attempt>> LeaseHolder::attempt(Purpose purpose, Readers reade
 
 void LeaseHolder::note_foreground() {
   ATSFS_ASSERT(state_ == writing);
+  holds_.block_changes();
   if (!is_usable(condition_)) return;
   users_.note_lease_is_back(finding());
   if (needs_tidying(content_->root())) context_.tidy_queue.add(id_);
@@ -294,7 +311,8 @@ Task<Status> LeaseHolder::await_reading() {
 }
 
 bool LeaseHolder::is_unsettled() const {
-  return !is_in_a_step() && state_ != finishing && (holds_too_much() || lease_.is_in_doubt());
+  return !is_in_a_step() && state_ != finishing &&
+         (holds_too_much() || lease_.is_in_doubt() || are_tickets_behind());
 }
 
 Task<Status> LeaseHolder::settle() {
@@ -302,6 +320,7 @@ Task<Status> LeaseHolder::settle() {
     return state_ == finishing && admission_.has_changes() &&
            guard("reads_go_on_until_changes_end");
   };
+  holds_.review();
   while (holds_too_much() || lease_.is_in_doubt()) {
     if (state_ == writing && holds_too_much()) move_to(finishing);
     while (awaits_changes()) co_await admission_.changes_ended().wait();
@@ -312,6 +331,45 @@ Task<Status> LeaseHolder::settle() {
       CO_TRY(co_await release());
     }
   }
+  if (!are_tickets_behind()) co_return ok();
+  auto step = co_await steps_.acquire();
+  if (are_tickets_behind()) co_return co_await amend_tickets([](LeaseRecord&) {});
+  step.reset();
+  co_return co_await settle();  // a release has begun meanwhile, and enters them
+}
+
+bool LeaseHolder::are_tickets_behind() const {
+  return state_ == writing && is_usable(condition_) && !context_.closing &&
+         (holds_.ended() > 0 || with_ended_holds() != lease_.record());
+}
+
+LeaseRecord LeaseHolder::with_ended_holds() const {
+  LeaseRecord lease = basis();
+  if (lease_.is_foreground_writer() && state_ != loading && lease.writer == session_.self())
+    holds_.record(lease, written_in());
+  return lease;
+}
+
+Task<Result<Semaphore::Permit>> LeaseHolder::begin_writers_step() {
+  Semaphore::Permit step = co_await steps_.acquire();
+  CO_TRY(session_.alive());
+  if (state_ != writing) co_return fail(context_.closing ? being_unmounted() : lease_is_changing());
+  CO_TRY(usability());
+  co_return std::move(step);
+}
+
+Task<Status> LeaseHolder::amend_tickets(Lease::Amendment change) {
+  ATSFS_ASSERT(is_in_a_step());
+  const size_t ended = holds_.ended();
+  const Lease::Amendment whole = [&](LeaseRecord& next) {
+    holds_.record(next, written_in());
+    change(next);
+  };
+  if (lease_.needs(whole)) {
+    holds_.block_changes();
+    CO_TRY(co_await lease_.amend_tickets(whole));
+  }
+  holds_.forget_ended(ended);
   co_return ok();
 }
 
@@ -330,6 +388,7 @@ Task<Status> LeaseHolder::drain() {
     content_->map()->retire();
     if (lease_.is_foreground_writer() && is_usable(condition_)) users_.note_release(finding());
   }
+  drained_as_written_in_ = is_usable(condition_) ? std::optional(written_in()) : std::nullopt;
   drained_with_root_ = has_stored_root();
   view_basis_ = lease_.record();
   move_to(withdrawing);
@@ -362,7 +421,13 @@ Task<Status> LeaseHolder::withdraw_as_writer() {
   if (was_in_use && tidy_due) context_.tidy_queue.add(id_, deleted ? 0s : tidy_delay_after_release);
   // Only a foreground writer has kept the others out, and so may stay on as a reader.
   const bool stay_reader = (was_in_use || lease_.is_reader()) && needs_reader();
-  CO_TRY(co_await lease_.release(tidy_due, stay_reader, has_stored_root()));
+  const Lease::Amendment tickets = [this](LeaseRecord& next) {
+    if (!drained_as_written_in_) return;
+    carry_list_forward(next, *drained_as_written_in_);  // so the next claim needs no root page
+    holds_.record(next, *drained_as_written_in_);
+  };
+  CO_TRY(co_await lease_.release(tidy_due, stay_reader, has_stored_root(), tickets));
+  holds_.forget_ended(holds_.ended());
   if (was_in_use && !tidy_due) session_.background().spawn(tidy_if_unlinked(context_, id_));
   co_return ok();
 }
@@ -385,11 +450,6 @@ Task<Status> LeaseHolder::cancel_successor(Incarnation successor) {
   co_return co_await lease_.cancel_successor(successor);
 }
 
-Task<Status> LeaseHolder::inherit_name() {
-  auto step = co_await steps_.acquire();
-  co_return co_await lease_.inherit_name();
-}
-
 // After a failure, the next close tries again.
 Task<> LeaseHolder::forget_ended_lock() {
   auto is_due = [&] {
@@ -401,37 +461,14 @@ Task<> LeaseHolder::forget_ended_lock() {
   if (is_due()) (void)co_await lease_.forget_lock();
 }
 
+Task<Status> LeaseHolder::publish_links(Ticket ticket, LinkHashes links) {
+  auto step = co_await steps_.acquire();
+  co_return co_await lease_.publish_links(ticket, links);
+}
+
 Task<Status> LeaseHolder::note_sharing() {
   auto step = co_await steps_.acquire();
   co_return co_await lease_.note_sharing();
-}
-
-Task<Status> LeaseHolder::note_running_on() {
-  auto step = co_await steps_.acquire();
-  co_return state_ == writing ? co_await lease_.note_running_on() : ok();
-}
-
-Task<Status> LeaseHolder::note_running_on(Token guests, std::function<void(uint32_t)> tell) {
-  auto step = co_await steps_.acquire();
-  if (context_.closing) co_return ok();
-  co_return co_await lease_.note_running_on(guests, std::move(tell));
-}
-
-Task<Status> LeaseHolder::forget_stranded_guests() {
-  auto step = co_await steps_.acquire();
-  co_return co_await lease_.forget_stranded_guests();
-}
-
-Task<Status> LeaseHolder::list_stranded_guest(std::optional<GuestsHold> guest) {
-  auto step = co_await steps_.acquire();
-  if (context_.closing) co_return ok();
-  co_return co_await lease_.list_stranded_guest(guest);
-}
-
-Task<Status> LeaseHolder::strike_off_ended_guests() {
-  auto step = co_await steps_.acquire();
-  if (context_.closing) co_return ok();
-  co_return co_await lease_.strike_off_ended_guests();
 }
 
 Task<Status> LeaseHolder::reload_lease() {

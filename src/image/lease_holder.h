@@ -11,7 +11,7 @@
 #pragma once
 
 #include "image/admission.h"
-#include "image/users.h"
+#include "image/holds.h"
 #include "lease/lease.h"
 
 namespace atsfs {
@@ -62,22 +62,22 @@ class LeaseHolder {
   void set_linked(bool linked);
   Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Status> cancel_successor(Incarnation successor);
-  bool has_a_name_to_inherit() const { return lease_.names_an_earlier_life(basis()); }
-  Task<Status> inherit_name();
   // If the lease stays when its last lock has gone, a successor may ask for it again.
   Task<> forget_ended_lock();
   Task<Status> note_sharing();
-  void note_stranded_guest() { lease_.note_stranded_guest(); }
-  Task<Status> note_running_on();
-  Task<Status> note_running_on(Token guests, std::function<void(uint32_t)> tell);
-  Task<Status> forget_stranded_guests();
-  Task<Status> list_stranded_guest(std::optional<GuestsHold> guest);
-  Task<Status> strike_off_ended_guests();  // if the lease is held
+  Task<Status> publish_links(Ticket ticket, LinkHashes links);
   // For a writer, to learn what other hosts have put into its record.
   Task<Status> reload_lease();
   // The journal's tail must not pass this file's records until its lease says that it has a root.
   bool is_root_unrecorded() const { return has_stored_root() && !lease_.is_root_recorded(); }
   Task<Status> record_root() { return lease_.record_root(); }
+
+  Holds& holds() { return holds_; }
+  Tenure written_in() const { return content_->root().last_writers_tenure; }
+  LeaseRecord with_ended_holds() const;  // the basis, as it is about to be
+  // For a HoldKeeper. The first fails unless the file is being written, and the second needs it.
+  Task<Result<Semaphore::Permit>> begin_writers_step();
+  Task<Status> amend_tickets(Lease::Amendment change);
 
   // For a TidyTurn. Those with a tenure fail once it is over, or an unmount has begun.
   Status check_tenure(Tenure tenure) const;
@@ -101,8 +101,11 @@ class LeaseHolder {
   Status check_not_closing() const;
   bool is_in_a_step() const { return !steps_.is_free(); }
 
+  bool are_tickets_behind() const;
+  Task<Status> supply(Lease::Attempt::Lack lack, Claimant& claimant);
+
   // Steps, and parts of them.
-  Task<Result<Lease::Attempt>> attempt(Purpose purpose, Readers readers, Claimant claimant);
+  Task<Result<Lease::Attempt>> attempt(Purpose purpose, Readers readers, const Claimant& claimant);
   Task<> load(Condition if_unlinked = Condition::deleted);
   void replace_content(const ChosenPage<RootPage>& root, Tenure tenure);
   void note_foreground();
@@ -114,6 +117,7 @@ class LeaseHolder {
   HostSession& session_;
   const FileId id_;
   Users& users_;
+  Holds holds_;
   Lease lease_;
   ImageState state_ = ImageState::unleased;
   uint64_t moves_ = 0;
@@ -123,6 +127,7 @@ class LeaseHolder {
   std::shared_ptr<Content> content_;
   LeaseRecord view_basis_;
   bool drained_with_root_ = false;  // for the withdrawal, in which a view may replace the content
+  std::optional<Tenure> drained_as_written_in_;  // likewise, if the root page could be read
   bool met_obstacle_ = false;
   Admission admission_;
   Semaphore steps_;

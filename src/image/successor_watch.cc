@@ -1,6 +1,7 @@
 #include "image/successor_watch.h"
 
 #include "base/hooks.h"
+#include "lease/successor.h"
 
 namespace atsfs {
 namespace {
@@ -16,8 +17,8 @@ bool SuccessorWatch::may_be_asked() const {
 }
 
 bool SuccessorWatch::is_named() const {
-  const LeaseRecord& lease = lease_holder_.lease().record();
-  return lease.successor != context_.session.self() && has_successor(lease, context_.registry);
+  const Incarnation successor = successor_of(lease_holder_.lease().record(), context_);
+  return successor && successor != context_.session.self();
 }
 
 void SuccessorWatch::start_if_due(std::shared_ptr<void> owner) {
@@ -31,7 +32,8 @@ void SuccessorWatch::start_if_due(std::shared_ptr<void> owner) {
 Task<> SuccessorWatch::run(std::shared_ptr<void>) {
   while (co_await lease_holder_.reload_lease() && may_be_asked() && is_named()) {
     // A lock may be on its way into the record, or be that of a handle that is being woken.
-    if (lease_holder_.lease().record().is_asked_for && !users_.any_has(Access::exclusive)) {
+    if (lease_holder_.lease().record().is_asked_for && !users_.any_has(Access::exclusive) &&
+        lease_holder_.holds().may_let_go()) {
       reached("source_let_go");
       users_.let_go();
       (void)co_await lease_holder_.settle();  // a release that fails is finished in the background

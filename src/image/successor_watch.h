@@ -1,6 +1,7 @@
 // The source's side of a migration whose QEMU takes no locks, so that nothing announces its
-// switchover. A handoff names the successor, and that host's first change asks for the file in its
-// lease record. The source then lets go. See journal/migration-without-locks.md.
+// switchover. A handoff names the successor, and the first change of a guest there that shows the
+// holder's ticket asks for the file in its lease record. The source then lets go. See
+// journal/migration-without-locks.md.
 //
 // Invariants:
 // - A record is read often only while it names a successor.

@@ -32,25 +32,26 @@ void show(Handle& handle, Credential credential);
 // For a guest with no locks that boots, or has held the file before, as it opens that for writing.
 // It waits for no other holder. If that one's host is silent, the hold begins after the takeover.
 Task<Status> begin_hold(Handle& handle);
+Task<Status> end_hold(Handle& handle);  // in order, unless it has a lock
 // A holder goes on after what may have been a switchover, so it gets a new ticket. If that fails,
 // or the handle is suspended, its next change sees to it. It does nothing to any other handle.
 Task<> go_on(Handle& handle);
-// Its next hold, or go_on(), keeps the ticket of its last. For a guest that has reset its rings.
+// For a guest that has reset its rings: its next hold, or go_on(), continues the last. See
+// Credential::has_no_ring.
 void keep_ticket(Handle& handle);
 
-// A holder's rings have stopped, and stand for `rings`. That is entered with the hold's own ticket,
-// or by publish() if the guest keeps the lease. A target shows Credential::of() it.
-void set_rings(Handle& handle, Ticket rings);
-// A holder's connections, the busiest first, without those that it had as its hold began. They go
-// out with the end of the hold, or by publish(). An empty list changes nothing.
-// For a guest whose credential is missing, they add to those that it has had. Each attempt to begin
-// a hold matches them, and so does match_links().
+// A source's connections, the busiest first, without those that it had as it last took up its
+// disks. They go out with the end of its hold, or by publish(). An empty list changes nothing.
 void set_links(Handle& handle, const std::vector<LinkHash>& links);
-// Sends no command if the lease has both already, or Feature::tickets is off.
+// It needs no hold, only the lease's ticket. It sends no command if nothing has changed.
 Task<Status> publish(Handle& handle);
-// Reads the lease. True once the guest has something to show.
+// Adds to the connections that a guest has had before its first hold. If the lease has one of them,
+// the guest gets the lease's ticket: at any attempt to begin that hold, or at match_links().
+void offer_links(Handle& handle, const std::vector<LinkHash>& had);
+// Reads the lease, and also notes whether its holder is heard, which a later show() keeps. True
+// once the guest has something to show.
 Task<Result<bool>> match_links(Handle& handle);
-// From memory: it holds the file, and the lease names a successor, which may be this host.
+// From memory: it holds the file and a successor is named, or its own source may still hold it.
 bool has_a_successor(Handle& handle);
 // Just after a hold has ended: it has left links, and no host is named. So a target's host may have
 // yet to see the connection.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <list>
+#include <vector>
 
 #include "base/assert.h"
 #include "base/hooks.h"
@@ -19,13 +20,33 @@ struct User {
   bool is_suspended = false;  // it is from an earlier one, and witnesses nothing until its verdict
   bool has_lost_its_file = false;  // to an unlink elsewhere, so it stays suspended
 
+  // See holds.h.
+  bool is_clear = false;        // no ticket that its changes would outdate still counts
+  uint32_t beginnings = 0;      // of a hold, that are under way and so need the writer lease
+  bool is_stranded = false;     // its guest is losing the file, and lives on
+  bool has_no_source = false;   // whose end an ArrivalWatch could wait for
+  std::vector<LinkHash> links;  // that its guest has had before its first hold
+  std::pair<Ticket, LinkHashes> published;
+  const User* stands_in_for = nullptr;
+
   Token token;  // changed only by amend()
   std::function<void(const Token&)> keep_token;
 
-  // Letting it write again would put a migrated guest's old memory over a newer disk.
+  bool needs_writer() const { return access == Access::exclusive || has_changed || beginnings > 0; }
+  bool is_of_the_same_guest(const User& other) const {
+    if (this == &other || stands_in_for == &other || other.stands_in_for == this) return true;
+    const GuestState &ours = token.guest, &theirs = other.token.guest;
+    if (!ours.credential.is_a_guests() || !theirs.credential.is_a_guests()) return false;
+    if (token.process.id != 0) return token.process == other.token.process;
+    return ours.has_held && ours.credential.ticket != Ticket{} && ours == theirs;
+  }
+
+  // Letting it write again would put what it remembers over a newer file. A guest's ticket decides
+  // that in place of what it has seen.
   bool is_superseded() const {
     const bool has_let_go = token.has_let_go && guard("source_lets_go_for_good");
-    const bool expects_writers = token.takes_turns && guard("lock_holder_is_not_superseded");
+    const bool expects_writers = token.guest.credential.is_a_guests() ||
+                                 (token.takes_turns && guard("lock_holder_is_not_superseded"));
     return has_let_go || (token.stage == Stage::superseded && !expects_writers);
   }
 
@@ -35,7 +56,6 @@ struct User {
     return token.is_guests && token.is_open_for_writing && !token.takes_turns &&
            guard("guest_reads_only_its_own_disk");
   }
-  bool is_refused_reads() const { return reads_only_its_own() && is_superseded(); }
 
   void amend(auto change) {
     const Token before = token;
@@ -47,15 +67,35 @@ struct User {
     has_changed = false;
     amend([](Token& next) { next.has_changed = false; });
   }
+  void let_go() {
+    has_changed = false;
+    amend([](Token& next) {
+      next.has_changed = false;
+      next.has_let_go = true;
+    });
+  }
 };
 
 class Users {
  public:
   bool is_empty() const { return users_.empty(); }
+  auto begin() { return users_.begin(); }
+  auto end() { return users_.end(); }
   User& add() { return users_.emplace_back(); }
   void remove(const User& user) {
+    for (User& other : users_) {
+      if (other.stands_in_for == &user) other.stands_in_for = nullptr;
+    }
     const size_t removed = users_.remove_if([&](const User& other) { return &other == &user; });
     ATSFS_ASSERT(removed == 1);
+  }
+
+  std::vector<User*> of_the_same_guest(const User& user) {
+    std::vector<User*> found;
+    for (User& other : users_) {
+      if (other.is_of_the_same_guest(user)) found.push_back(&other);
+    }
+    return found;
   }
 
   bool any_has(Access access) const {
@@ -67,50 +107,20 @@ class Users {
              return user.token.access == Access::exclusive;
            });
   }
-  bool need_writer() const {
-    return any_has(Access::exclusive) || std::ranges::any_of(users_, &User::has_changed);
-  }
+  bool need_writer() const { return std::ranges::any_of(users_, &User::needs_writer); }
   void forget_changes() {
     for (User& user : users_) user.forget_changes();
   }
   void let_go() {
     ATSFS_ASSERT(!any_has(Access::exclusive));
     for (User& user : users_) {
-      user.has_changed = false;
-      user.amend([](Token& next) {
-        next.has_changed = false;
-        next.has_let_go = true;
-      });
+      const GuestState& guest = user.token.guest;
+      if (guest.is_holding || !guest.credential.is_a_guests()) user.let_go();
     }
   }
   void end_turns() {
     for (User& user : users_) {
       if (user.token.takes_turns) user.forget_changes();
-    }
-  }
-
-  // This host's own writes are no news to a handle, but another guest's are to a left-over target.
-  void note_guests_change(User& writer, const Finding& disk, Tenure tenure) {
-    const bool may_arrive = writer.token.may_be_a_target();
-    writer.amend([](Token& next) { next.has_written = true; });
-    if (writer.token.program == Program::qemu_img) return;  // it may only resize the disk
-    for (User& user : users_) {
-      const bool is_left_over = !user.is_suspended && user.token.is_yet_to_arrive() &&
-                                user.token.process != writer.token.process &&
-                                disk.carried_on.is_anothers(tenure, user.token.opened_during);
-      if (is_left_over) user.amend([](Token& next) { next.stage = Stage::superseded; });
-      const bool may_be_its_source =
-          user.token.process != writer.token.process && !user.token.awaits_a_switchover();
-      if (may_arrive && may_be_its_source)
-        user.amend([](Token& next) { next.is_overtaken = true; });
-    }
-  }
-  // That guest goes on after a switchover. No lease has to change hands for a target on this host.
-  void refuse_targets_of(Process source) {
-    for (User& user : users_) {
-      const bool is_left_over = user.token.may_be_a_target() && user.token.process != source &&
-                                guard("local_target_is_left_over");
-      if (is_left_over) user.amend([](Token& next) { next.stage = Stage::superseded; });
     }
   }
 

@@ -62,6 +62,9 @@ void finish(Handle& handle) {
     next = having_seen(next, handle.image().finding());
     next.was_fenced = false;
   });
+  LeaseHolder& holder = handle.image().lease_holder();
+  const bool is_written_here = holder.state() == ImageState::writing;
+  holder.holds().note_woken(user, is_written_here ? &holder.lease().record() : nullptr);
 }
 
 }  // namespace

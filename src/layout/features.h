@@ -28,7 +28,8 @@ struct Features {
   static constexpr Features of(Feature feature) { return {uint32_t(1) << uint8_t(feature)}; }
   static constexpr Features of_the_format() { return {0b11111}; }
   static constexpr Features released() {
-    return of_the_format() | of(Feature::handoffs) | of(Feature::stale_guests);
+    return of_the_format() | of(Feature::handoffs) | of(Feature::stale_guests) |
+           of(Feature::tickets);
   }
   // A build with test hooks plays a newer version if ATSFS_PLAYS_NEWER is in its environment.
   static Features of_this_program();

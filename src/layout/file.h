@@ -35,17 +35,6 @@ struct Sharing {
   bool operator==(const Sharing&) const = default;
 };
 
-// The latest run of holds that were all one guest's: each was taken back after a restart or a
-// takeover, with no other between.
-struct CarriedOn {
-  Tenure first, last;
-
-  // Whether `later` came after `earlier`, and was not that hold carried on.
-  bool is_anothers(Tenure later, Tenure earlier) const {
-    return later > earlier && !(first <= earlier && later <= last);
-  }
-};
-
 // Random bits that stand for one hold of a file, and so for the memory of the guest that had it. 0
 // is none.
 using Ticket = Number<struct TicketTag, uint64_t>;
@@ -103,26 +92,20 @@ struct LeaseRecord {
   bool is_locked = false;
 
   // With Feature::handoffs, for a migration with no locks. See image/successor_watch.h.
-  uint32_t handoffs = 0;       // that have named a successor
-  bool is_name_only = false;   // the last of those released nothing
-  bool awaits_source = false;  // the name was given while nobody wrote, and nobody has since
-  bool is_asked_for = false;   // by the successor's first change
+  uint32_t handoffs = 0;  // rises with each name, and whenever a holder goes on in the same tenure
+  bool is_name_only = false;         // the last handoff released nothing
+  bool was_free_when_named = false;  // and nobody has written since
+  bool is_asked_for = false;         // by the successor's first change
 
   // The rest are with Feature::handoffs too.
   Sharing last_sharing;
-  // The latest handoff whose target has written with no lock, and the same as `last_holder` found
-  // it. A descriptor that is older than that handoff may be its source.
-  uint32_t last_arrival = 0, earlier_arrival = 0;
   bool is_abandoned = false;  // a tidier has replaced a writer whose guest may yet be resumed
 
-  // With Feature::stale_guests.
-  CarriedOn carried_on;
-  // What `handoffs` became at the last cancellation after which a source with no lock went on.
-  uint32_t last_cancellation = 0;
-  HostTag cancelled_for;           // a new name for that host undoes it
-  std::array<Hold, 4> stranded{};  // see lease/stranded_guests.h
+  // Only versions before Feature::tickets use these. They may hold anything, and are carried along.
+  std::array<uint8_t, 8> padding{};
+  std::array<uint8_t, 48> more_padding{};
 
-  // With Feature::tickets.
+  // With Feature::tickets. See lease/ticket_rule.h.
   Ticket ticket;                    // of the latest hold
   std::array<Ticket, 4> good{};     // of guests' holds that ended in order; the oldest drops out
   Tenure good_since;                // `good` counts only while no later tenure has written
@@ -131,13 +114,17 @@ struct LeaseRecord {
   // With Feature::snapshots. It keeps the origin alive; reads go by the root page's.
   CloneOrigin origin;
 
-  bool has_stranded_guests() const { return stranded != decltype(stranded){}; }
+  // With Feature::tickets too.
+  uint8_t shared = 0;  // a bit for each of `good` whose hold overlapped another guest's
+  // For a later life of the successor: its host, and the name's end in seconds of that host's
+  // clock.
+  HostTag successor_host;
+  uint32_t successor_until = 0;
+
+  bool operator==(const LeaseRecord&) const = default;
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
     return last_holder == host ? earlier_hold : Hold{last_holder, last_held_in};
-  }
-  uint32_t last_arrival_on_other_than(HostTag host) const {
-    return last_holder == host ? earlier_arrival : last_arrival;
   }
 
   static void fields(auto& codec, auto& self) {
@@ -145,12 +132,11 @@ struct LeaseRecord {
           self.tidy_due, self.damaged, self.successor, self.successor_deadline, self.last_holder,
           self.awaits_release, self.taken_back, self.readers, self.has_root);
     codec(self.last_held_in, self.earlier_hold, self.is_locked);
-    codec(self.handoffs, self.is_name_only, self.awaits_source, self.is_asked_for);
-    codec(self.last_sharing, self.last_arrival, self.earlier_arrival, self.is_abandoned);
-    codec(self.carried_on.first, self.carried_on.last, self.last_cancellation, self.cancelled_for);
-    codec(self.stranded);
+    codec(self.handoffs, self.is_name_only, self.was_free_when_named, self.is_asked_for);
+    codec(self.last_sharing, self.padding, self.is_abandoned, self.more_padding);
     codec(self.ticket, self.good, self.good_since, self.links);
     codec(self.origin);
+    codec(self.shared, self.successor_host, self.successor_until);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

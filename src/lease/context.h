@@ -1,10 +1,11 @@
 // What the leases of one host share.
 #pragma once
 
-#include <vector>
+#include <functional>
 
 #include "layout/file.h"
 #include "lease/handoff_notices.h"
+#include "lease/pulses.h"
 #include "lease/tidy_queue.h"
 #include "lease/token.h"
 
@@ -16,11 +17,12 @@ struct LeaseContext {
   Heartbeat& heartbeat;
   TidyQueue tidy_queue{session, heartbeat};
   HandoffNotices notices{registry, heartbeat};
-  HostTag host;  // known once it has joined
-  // Those from which nothing but restarts have led to this one. A name for one of them is ours.
-  std::vector<Incarnation> earlier_lives;
-  std::vector<Token> stranded;  // of guests that this life has itself taken a file from
-  bool closing = false;         // no lease may be taken
+  Pulses pulses{registry};
+  HostTag host;     // known once it has joined
+  Lineage lineage;  // likewise
+  // Finishes a rename onto its name that an ended host has committed.
+  std::function<Task<Status>(FileId)> settle_name;
+  bool closing = false;  // no lease may be taken
 
   const Geometry& geometry() const { return session.geometry(); }
   Duration deadline(Duration wait) const { return heartbeat.healthy_time() + wait; }

@@ -17,9 +17,9 @@ std::optional<Ticket> parse_ticket(std::string_view text) {
 }
 
 std::string to_string(const Credential& credential) {
-  return fmt::format("{} {} {} {} {:d} {}", unsigned(credential.kind), credential.ticket.value,
+  return fmt::format("{} {} {} {} {:d} {} {:d}", unsigned(credential.kind), credential.ticket.value,
                      credential.tenure.value, credential.handoffs, credential.is_heard,
-                     credential.history);
+                     credential.history, credential.has_no_ring);
 }
 
 std::optional<Credential> parse_credential(const std::string& text) {
@@ -27,7 +27,7 @@ std::optional<Credential> parse_credential(const std::string& text) {
   Credential credential;
   unsigned kind = 0;
   words >> kind >> credential.ticket.value >> credential.tenure.value >> credential.handoffs >>
-      credential.is_heard >> credential.history;
+      credential.is_heard >> credential.history >> credential.has_no_ring;
   if (!words || kind > unsigned(Credential::Kind::pair)) return std::nullopt;
   credential.kind = Credential::Kind(kind);
   return credential;

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "layout/file.h"
 
@@ -23,8 +24,10 @@ struct Credential {
   Ticket ticket;
   Tenure tenure;
   uint32_t handoffs = 0;
-  bool is_heard = false;  // this host has seen that holder's heartbeat advance, in `history`
+  bool is_heard = false;  // this host has seen a holder of the file alive, in `history`
   uint64_t history = 0;
+  // Its source may have reset its rings during the copy, each of which has added one to `ticket`.
+  bool has_no_ring = false;
 
   static Credential needless() { return {.kind = Kind::needless}; }
   static Credential missing() { return {.kind = Kind::missing}; }
@@ -34,9 +37,15 @@ struct Credential {
   bool is_a_guests() const { return kind != Kind::no_guest; }
   bool is_missing() const { return kind == Kind::missing; }
   bool names_a_hold() const { return kind == Kind::ticket || kind == Kind::pair; }
+  // A ticket that the lease shows after a holder was heard is no leftover of another history.
+  Credential replaced_by(Credential next) const {
+    if (is_heard && !std::exchange(next.is_heard, true)) next.history = history;
+    return next;
+  }
 
   static void fields(auto& codec, auto& self) {
-    codec(self.kind, self.ticket, self.tenure, self.handoffs, self.is_heard, self.history);
+    codec(self.kind, self.ticket, self.tenure, self.handoffs, self.is_heard, self.history,
+          self.has_no_ring);
   }
 };
 
@@ -47,17 +56,20 @@ struct GuestState {
   Credential credential;  // once it has held the file, that of its own latest hold
   bool is_holding = false;
   bool has_held = false;
-  bool shares = false;  // the disk with another guest, whose writes it expects
+  bool owes_its_hold = false;  // it has booted beside a silent host
+  bool shares = false;         // the disk with another guest, whose writes it expects
   // For its next hold. It is kept before the lease is written, and no change goes until that is.
   Ticket drawn;
-  Ticket rings;        // of its last stop on a socket
   LinkHashes links{};  // over which this hold may be migrating
 
   bool operator==(const GuestState&) const = default;
+  bool awaits_its_first_hold() const {
+    return !has_held && (credential.is_missing() || credential.names_a_hold());
+  }
 
   static void fields(auto& codec, auto& self) {
-    codec(self.credential, self.is_holding, self.has_held, self.shares, self.drawn, self.rings,
-          self.links);
+    codec(self.credential, self.is_holding, self.has_held, self.owes_its_hold, self.shares,
+          self.drawn, self.links);
   }
 };
 

@@ -1,41 +1,15 @@
 #include "lease/lease.h"
 
 #include "base/hooks.h"
-#include "lease/stranded_guests.h"
+#include "lease/successor.h"
 
 namespace atsfs {
 namespace {
 
-constexpr Duration successor_wait = 60s;
 // P5 allows a minute beyond the stale window. The other half is for the takeover itself.
 constexpr Duration successor_wait_after_takeover = 30s;
 // A guest is waiting for its source to let go, and a source that is well has done so by then.
 constexpr Duration prompt_release = 250ms, look_for_prompt_release = 4ms;
-
-void forget_successor(LeaseRecord& lease) {
-  lease.successor = {};
-  lease.successor_deadline = 0;
-  lease.awaits_release = lease.taken_back = false;
-  lease.is_name_only = lease.awaits_source = lease.is_asked_for = false;
-}
-
-HostTag tag_of(const LeaseContext& context, Incarnation host) {
-  return tag_of_host(context.geometry(), context.registry.peer(host.slot).record.name);
-}
-
-// A target that is still waiting may be used for the next attempt. `cancelled_for` is a host's tag
-// XOR the count that its cancellation replaced, so any other tag gives a number far above any
-// count.
-void undo_cancellation(LeaseRecord& lease, HostTag named) {
-  const uint32_t replaced = lease.cancelled_for.value ^ named.value;
-  lease.last_cancellation = std::min(lease.last_cancellation, replaced);
-}
-
-// No new name undoes this. The name stays, for the next attempt.
-void cancel_for_good(LeaseRecord& lease) {
-  lease.last_cancellation = ++lease.handoffs;
-  lease.cancelled_for = {};
-}
 
 }  // namespace
 
@@ -51,7 +25,6 @@ bool Lease::is_ours(const LeaseRecord& lease) const {
 
 void Lease::note_hold(LeaseRecord& lease) const {
   lease.earlier_hold = lease.last_hold_by_other_than(host_tag());
-  lease.earlier_arrival = lease.last_arrival_on_other_than(host_tag());
   lease.last_held_in = lease.tenure;
   lease.last_holder = host_tag();
 }
@@ -85,20 +58,53 @@ Task<Status> Lease::adopt() {
   co_return ok();
 }
 
-// Whether a reader's mark is current, or a stranded guest has ended, can be told only from slots
-// that were read after the record.
+// Whether a reader's mark is current, or a named host is back, can be told only from slots that
+// were read after the record.
 Task<Status> Lease::load_with_its_hosts(Purpose purpose) {
   CO_TRY(co_await claim_.load());
-  if (purpose != Purpose::read && (lists_an_ended_guest() || !is_all_zeros(claim_->readers))) {
-    CO_TRY(co_await context_.registry.refresh());
-  }
+  Registry& registry = context_.registry;
+  if (purpose != Purpose::read && !is_all_zeros(claim_->readers))
+    CO_TRY(co_await registry.refresh());
   for (Incarnation host : {claim_->writer, claim_->successor}) {
-    if (host != session_.self()) CO_TRY(co_await context_.registry.refresh(host));
+    if (host != session_.self()) CO_TRY(co_await registry.refresh(host));
   }
+  if (claim_->successor && registry.has_ended(claim_->successor))
+    CO_TRY(co_await registry.refresh());
   co_return ok();
 }
 
-Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, Claimant claimant) {
+// A guest is judged before its claim, which would cost the last holder its ticket and its resume.
+std::optional<Ruling> Lease::rule_on_bid(const LeaseRecord& lease, const Claimant& claimant) const {
+  if (!claimant.bid) return Ruling::admit;
+  const GuestState guest = claimant.bid->as_shown_to(lease);
+  Holder holder = Holder::nobody;
+  if (lease.writer != session_.self() && is_being_written(lease, context_.registry)) {
+    const bool may_ask = is_of_the_latest_hold(guest.credential, lease) && !lease.is_locked &&
+                         !claimant.is_hurried && session_.has(Feature::handoffs);
+    holder = may_ask ? Holder::its_source : Holder::other;
+  }
+  auto if_written_in = [&](Tenure tenure) {
+    return rule_on(proof_of(guest, lease, tenure, context_.lineage.history), holder);
+  };
+  if (claimant.written && claimant.written->when_last_held_in == lease.last_held_in)
+    return if_written_in(claimant.written->in);
+  const Ruling at_worst = if_written_in(lease.last_held_in);
+  if (is_a_refusal(at_worst) && !is_a_refusal(if_written_in({}))) return std::nullopt;
+  return at_worst;
+}
+
+// A writer watches only a lease that names a successor. The ticket is right enough to that name.
+void Lease::ask_for(LeaseRecord& lease) const {
+  if (lease.successor != session_.self() || !lease.awaits_release) {
+    const uint32_t handoffs = lease.handoffs;
+    atsfs::name_successor(lease, session_.self(), true, context_);
+    lease.handoffs = handoffs;
+    context_.notices.post(file_);
+  }
+  lease.is_asked_for = true;
+}
+
+Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, const Claimant& claimant) {
   ATSFS_ASSERT(!is_foreground_writer() && !(is_writer() && purpose == Purpose::tidy));
   const bool was_in_doubt = in_doubt_;
   CO_TRY(co_await load_with_its_hosts(purpose));
@@ -106,16 +112,22 @@ Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, Claimant claimant) 
   Attempt outcome;
   CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
     if (!is_generation(next, file_)) return fail(file_is_gone());
-    bool has_news = note_writers_end(next);
-    const auto found =
-        find_obstacle(next, purpose, context_.registry, session_.self(), host_tag(), claimant);
-    const bool asks = may_ask_for(next, context_.registry, session_.self(), claimant);
-    if (asks) has_news |= !std::exchange(next.is_asked_for, true);
-    outcome = {.has_won = !found && (purpose == Purpose::read || claim_.version() == judged),
-               .obstacle = found,
+    note_writers_end(next);
+    const bool is_judged = purpose == Purpose::read || claim_.version() == judged;
+    const auto found = find_obstacle(next, purpose, context_, claimant);
+    const std::optional<Ruling> ruling = rule_on_bid(next, claimant);
+    if (ruling && is_a_refusal(*ruling)) return fail(explain(*ruling));
+    if (ruling == Ruling::ask) ask_for(next);
+    outcome = {.obstacle = found,
                .is_only_tidying = found && next.background && found->host == next.writer,
-               .is_asked_to_go = asks};
-    if (!outcome.has_won) return has_news ? Decision::write : Decision::leave;
+               .is_asked_to_go = ruling == Ruling::ask};
+    const bool may_have_been_replaced = (purpose == Purpose::write || purpose == Purpose::lock) &&
+                                        is_unreleased(next) && !claimant.has_settled_the_name &&
+                                        guard("claim_settles_an_ended_writers_name");
+    if (!found && may_have_been_replaced) outcome.lack = Attempt::Lack::a_settled_name;
+    if (!ruling) outcome.lack = Attempt::Lack::the_root_page;
+    outcome.has_won = !found && is_judged && outcome.lack == Attempt::Lack::nothing;
+    if (!outcome.has_won) return next == record() ? Decision::leave : Decision::write;
     enter(next, purpose, claimant);
     // From here on no failure, not even a miscompare, proves that the claim lost.
     if (guard("failed_claim_is_undone")) in_doubt_ = true;
@@ -133,7 +145,7 @@ Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, Claimant claimant) 
   co_return outcome;
 }
 
-void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
+void Lease::enter(LeaseRecord& next, Purpose purpose, const Claimant& claimant) const {
   const Incarnation self = session_.self();
   if (purpose == Purpose::read) {
     next.readers[self.slot.value] = reader_mark(self.number);
@@ -143,64 +155,33 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const {
     return;
   }
   if (!standing_.writer) ++next.tenure;
-  if (session_.has(Feature::stale_guests)) note_guests(next, purpose, claimant);
-  next.is_abandoned = purpose == Purpose::tidy && session_.has(Feature::handoffs) &&
-                      (next.is_abandoned || (next.writer && !next.background));
+  next.is_abandoned =
+      purpose == Purpose::tidy && session_.has(Feature::handoffs) && is_unreleased(next);
   next.writer = self;
   next.background = purpose == Purpose::tidy;
   next.is_locked = purpose == Purpose::lock;
   if (next.background) return;
   note_hold(next);
-  next.last_arrival = std::max(next.last_arrival, arrival_of(next, self, claimant));
-  next.awaits_release |= is_late_source(next, context_.registry, self, claimant);
-  next.awaits_source = next.is_asked_for = false;
+  if (claimant.bid) {
+    make_latest(next, session_.has(Feature::tickets) ? claimant.bid->guest.drawn : Ticket{});
+  } else if (next.ticket != claimant.kept) {
+    make_latest(next, {});
+  }
+  next.was_free_when_named = next.is_asked_for = false;
+  const Incarnation successor = successor_of(next, context_);
   // A source that takes its image back may only have been restarted, and still be migrating.
-  next.taken_back = next.successor != self && has_successor(next, context_.registry) &&
-                    guard("name_outlives_a_resumption");
+  next.taken_back = successor && successor != self && guard("name_outlives_a_resumption");
   if (!next.taken_back) forget_successor(next);
   next.readers = {};
   if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);
 }
 
-// For a claim of the writer lease, which has its tenure and has yet to replace the last hold.
-void Lease::note_guests(LeaseRecord& lease, Purpose purpose, Claimant claimant) const {
-  const Incarnation self = session_.self();
-  forget_ended_guests(lease, file_, context_.registry, context_.geometry());
-  if (lease.writer && lease.writer != self && !lease.background) strand_guest(lease);
-  if (purpose == Purpose::tidy || !is_the_same_guests(lease, self, host_tag(), claimant)) return;
-  if (lease.carried_on.last != lease.last_held_in) lease.carried_on.first = lease.last_held_in;
-  lease.carried_on.last = lease.tenure;
-}
-
-// It counts as a handoff, so that descriptors from before it can be told from those after.
-void Lease::note_cancellation(LeaseRecord& lease) const {
-  const bool source_goes_on = lease.successor && lease.is_name_only && !lease.is_locked &&
-                              lease.writer && !lease.background &&
-                              lease.writer != lease.successor &&
-                              context_.registry.is_answering(lease.writer);
-  if (!source_goes_on || !session_.has(Feature::stale_guests)) return;
-  lease.cancelled_for = {tag_of(context_, lease.successor).value ^ lease.last_cancellation};
-  lease.last_cancellation = ++lease.handoffs;
-}
-
-void Lease::keep_for_successor(LeaseRecord& lease, Duration wait) const {
-  // Our copy of its slot may still show the last life that was there.
-  const Peer& peer = context_.registry.peer(lease.successor.slot);
-  const bool is_its_own =
-      peer.incarnation() == lease.successor || !guard("name_counts_its_own_beats");
-  const uint64_t beats = is_its_own ? peer.record.beats : 0;
-  lease.successor_deadline =
-      std::max<uint64_t>(lease.successor_deadline, beats + wait / session_.beat_interval());
-  lease.awaits_release = false;
-}
-
 // A takeover stands in for the release. The sweep that follows it comes here, if nobody is sooner.
-bool Lease::note_writers_end(LeaseRecord& lease) const {
-  if (!lease.awaits_release || !context_.registry.has_ended(lease.writer)) return false;
+void Lease::note_writers_end(LeaseRecord& lease) const {
+  if (!lease.awaits_release || !context_.registry.has_ended(lease.writer)) return;
   reached("name_outlived_its_source");
-  keep_for_successor(lease,
-                     guard("takeover_counts_as_release") ? successor_wait_after_takeover : 0s);
-  return true;
+  keep_for_successor(
+      lease, guard("takeover_counts_as_release") ? successor_wait_after_takeover : 0s, context_);
 }
 
 // Takes out of the record whatever it shows of this host beyond `keep`.
@@ -220,18 +201,16 @@ Task<Status> Lease::withdraw(Standing keep, Also also) {
   // Nobody can take a damaged lease, so there is nothing more to give back.
   if (!failed_with(status, Code::damaged)) CO_TRY(status);
   standing_ = keep;
-  strands_a_guest_ &= keep.writer;
+  are_tickets_in_doubt_ &= keep.writer;
   co_return ok();
 }
 
-Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root) {
+Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root, Amendment tickets) {
   ATSFS_ASSERT(standing_.writer);
-  // Or the next holder would strike this host off on its old word.
-  if (strands_a_guest_) CO_TRY(co_await context_.heartbeat.announce());
   co_return co_await withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
     const Incarnation self = session_.self();
-    if (next.awaits_release) keep_for_successor(next, successor_wait);
-    if (strands_a_guest_ && session_.has(Feature::stale_guests)) strand_guest(next);
+    if (next.awaits_release) keep_for_successor(next, successor_wait, context_);
+    if (!next.background) tickets(next);
     next.tidy_due = tidy_due;
     next.has_root |= has_root;
     if (stay_reader) next.readers[self.slot.value] = reader_mark(self.number);
@@ -285,29 +264,17 @@ Task<Status> Lease::forget_lock() {
   return amend([](LeaseRecord& next) { next.is_locked = false; });
 }
 
-Task<Status> Lease::note_running_on() {
-  ATSFS_ASSERT(is_foreground_writer());
-  if (claim_->is_locked || !session_.has(Feature::stale_guests)) co_return ok();
-  co_return co_await amend(cancel_for_good);
+bool Lease::needs(const Amendment& tickets) const {
+  LeaseRecord next = record();
+  tickets(next);
+  return are_tickets_in_doubt_ || next != record();
 }
 
-Task<Status> Lease::note_running_on(Token guests, std::function<void(uint32_t)> tell) {
-  if (!session_.has(Feature::stale_guests)) co_return ok();
-  CO_TRY(co_await load_with_its_hosts(Purpose::read));
-  co_return co_await claim_.update([&](LeaseRecord& next) {
-    const bool is_free = next.background || context_.registry.has_ended(next.writer);
-    // Its own lease may still be on its way out, and so may that of the source that it came from.
-    const bool is_its_sources =
-        guests.program == Program::incoming_guest && guests.is_yet_to_arrive();
-    const bool is_anothers = !is_free && (next.is_locked || !(is_ours(next) || is_its_sources));
-    if (!is_generation(next, file_) || is_anothers || !may_run_on(guests, next, host_tag()))
-      return Decision::leave;
-    tell(next.handoffs + 1);
-    const uint32_t writers = writers_cancellation(next);
-    cancel_for_good(next);
-    if (!is_ours(next)) next.cancelled_for = {writers + 1};
-    return Decision::write;
-  });
+Task<Status> Lease::amend_tickets(Amendment tickets) {
+  ATSFS_ASSERT(is_foreground_writer());
+  const Status amended = co_await amend(tickets);
+  are_tickets_in_doubt_ = !amended;
+  co_return amended;
 }
 
 Task<Status> Lease::raise_reuse_count() {
@@ -346,28 +313,20 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
                   "another host holds this image, or held it last; run the handoff there (see "
                   "'atsfs ls'), or add --name-only");
     }
-    const bool replaces =
-        successor && successor != next.successor && next.last_holder != host_tag();
-    if (replaces && may_have_arrived_unseen(next, context_.registry)) {
+    const Incarnation named = successor_of(next, context_);
+    const bool replaces = successor && successor != named && next.last_holder != host_tag();
+    if (replaces && may_have_arrived_unseen(next, context_)) {
       return fail(
           Code::busy,
           "{} is named, and the guest may have moved there without writing yet; end its old "
           "QEMU on {}, or use --cancel if that migration failed",
-          context_.registry.name_of(next.successor), context_.registry.name_of(next.writer));
+          context_.registry.name_of(named), context_.registry.name_of(next.writer));
     }
-    if (!successor) note_cancellation(next);
-    if (successor) undo_cancellation(next, tag_of(context_, successor));
-    forget_successor(next);
-    next.successor = successor;
-    // The minute also runs from now, since the writer may not live to release.
-    const bool starts_the_wait = successor && guard("name_holds_from_the_handoff");
-    if (starts_the_wait) keep_for_successor(next, successor_wait);
-    next.awaits_release =
-        successor && !next.background && !context_.registry.has_ended(next.writer);
-    if (!session_.has(Feature::handoffs)) return Decision::write;
-    next.handoffs += bool(successor);
-    next.is_name_only = successor && !with_release;
-    next.awaits_source = next.is_name_only && !next.awaits_release;
+    if (successor) {
+      atsfs::name_successor(next, successor, !with_release, context_);
+    } else {
+      atsfs::cancel_successor(next, context_);
+    }
     return Decision::write;
   };
   CO_TRY(co_await claim_.load_and_update(decide));
@@ -380,41 +339,20 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
 
 Task<Status> Lease::cancel_successor(Incarnation successor) {
   co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
-    // The next life of one that has ended could inherit its name.
-    const bool is_meant = next.successor == successor ||
-                          (next.successor && context_.registry.has_ended(next.successor));
+    // A later life of one that has ended would inherit its name.
+    const Incarnation named = successor_of(next, context_);
+    const bool is_meant = named ? named == successor : bool(next.successor);
     if (!is_generation(next, file_) || !is_meant) return Decision::leave;
-    note_cancellation(next);
-    forget_successor(next);
+    atsfs::cancel_successor(next, context_);
     return Decision::write;
   });
 }
 
-bool Lease::names_an_earlier_life(const LeaseRecord& lease) const {
-  // Its ten minutes have begun anew with this life.
-  const LeaseRecord inherited{
-      .successor = session_.self(),
-      .successor_deadline = uint64_t(successor_wait / session_.beat_interval())};
-  return std::ranges::count(context_.earlier_lives, lease.successor) > 0 &&
-         context_.registry.has_ended(lease.successor) &&
-         !is_too_late_to_arrive(inherited, context_.registry, session_.self(),
-                                session_.beat_interval()) &&
-         guard("name_is_inherited_at_an_open");
-}
-
-Task<Status> Lease::inherit_name() {
-  CO_TRY(co_await claim_.load_and_update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_) || !names_an_earlier_life(next)) return Decision::leave;
-    const Peer& earlier = context_.registry.peer(next.successor.slot);
-    const uint64_t used =
-        earlier.incarnation() == next.successor ? earlier.record.beats : UINT64_MAX;
-    next.successor_deadline -= std::min(next.successor_deadline, used);
-    if (next.awaits_release) next.successor_deadline = successor_wait / session_.beat_interval();
-    next.successor = session_.self();
-    return Decision::write;
-  }));
-  context_.notices.post(file_);  // its writer has stopped watching
-  co_return ok();
+Task<Status> Lease::publish_links(Ticket ticket, LinkHashes links) {
+  co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
+    if (!is_generation(next, file_) || next.ticket != ticket) return Decision::leave;
+    return std::exchange(next.links, links) == links ? Decision::leave : Decision::write;
+  });
 }
 
 Task<Status> Lease::note_sharing() {
@@ -424,54 +362,6 @@ Task<Status> Lease::note_sharing() {
       return Decision::leave;
     next.last_sharing = {host_tag(), next.last_sharing.count + 1};
     next.is_abandoned = false;  // once is enough
-    return Decision::write;
-  });
-}
-
-Task<Status> Lease::forget_stranded_guests() {
-  CO_TRY(co_await context_.registry.refresh());
-  CO_TRY(co_await load_with_its_hosts(Purpose::read));
-  const Incarnation writer = claim_->writer;
-  const bool has_ended = writer && context_.registry.has_ended(writer);
-  co_return co_await claim_.update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_)) return Decision::leave;
-    const bool is_yet_to_be_listed = has_ended && next.writer == writer && !next.background &&
-                                     session_.has(Feature::stale_guests);
-    if (!is_yet_to_be_listed && !next.has_stranded_guests()) return Decision::leave;
-    if (is_yet_to_be_listed) abandon(next);
-    next.stranded = {};
-    return Decision::write;
-  });
-}
-
-Task<Status> Lease::list_stranded_guest(std::optional<GuestsHold> guest) {
-  co_return co_await claim_.load_and_update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_)) return Decision::leave;
-    const auto before = next.stranded;
-    if (guest) strand_guest(next, host_tag(), *guest);
-    if (!guest) std::ranges::replace(next.stranded, Hold{host_tag(), left_over}, Hold{});
-    return next.stranded == before ? Decision::leave : Decision::write;
-  });
-}
-
-bool Lease::lists_an_ended_guest() const {
-  if (!claim_->has_stranded_guests()) return false;
-  LeaseRecord shortened = record();
-  forget_ended_guests(shortened, file_, context_.registry, context_.geometry());
-  return shortened.stranded != claim_->stranded;
-}
-
-Task<Status> Lease::strike_off_ended_guests() {
-  // A holder's copy lacks a host that has listed itself since.
-  if (!is_held() || !lists_an_ended_guest()) CO_TRY(co_await claim_.load());
-  const uint64_t judged = claim_.version();
-  CO_TRY(co_await context_.registry.refresh());
-  co_return co_await claim_.update([&](LeaseRecord& next) {
-    if (!is_generation(next, file_) || claim_.version() != judged) return Decision::leave;
-    if (!forget_ended_writer(next, context_.registry, context_.geometry()) &&
-        !lists_an_ended_guest())
-      return Decision::leave;
-    forget_ended_guests(next, file_, context_.registry, context_.geometry());
     return Decision::write;
   });
 }
@@ -507,6 +397,7 @@ bool Contest::is_a_need() const {
 bool Contest::waits_beyond_deadline(const Lease::Attempt& lost) const {
   if (!lost.obstacle) return true;
   const bool awaits_tidier = lost.is_only_tidying && purpose_ != Purpose::tidy;
+  if (claimant_.is_hurried) return awaits_tidier;
   const bool awaits_source = lost.is_asked_to_go && guard("successor_waits_for_its_source");
   // No lock has kept its guest from booting, and to that a refusal would be a failed disk.
   const bool awaits_takeover = claimant_.may_be_a_new_guest() &&

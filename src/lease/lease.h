@@ -6,20 +6,24 @@
 
 #include "lease/context.h"
 #include "lease/file_records.h"
-#include "lease/guests_hold.h"
 #include "lease/lease_rules.h"
+#include "lease/ticket_rule.h"
 
 namespace atsfs {
 
 class Lease {
  public:
-  // One that neither wins nor meets an obstacle has lost a race.
+  // One that neither wins nor meets an obstacle, and lacks nothing, has lost a race.
   struct Attempt {
     bool has_won = false;
     std::optional<Obstacle> obstacle;
     bool is_only_tidying = false;  // the obstacle
     bool is_asked_to_go = false;   // likewise
+    // What the Claimant must bring next time, since the last writer has ended without a release.
+    enum class Lack { nothing, the_root_page, a_settled_name } lack = Lack::nothing;
   };
+
+  using Amendment = std::function<void(LeaseRecord&)>;  // it may be applied more than once
 
   Lease(LeaseContext& context, FileId file);
 
@@ -39,12 +43,10 @@ class Lease {
   // it.
   Task<Status> adopt();
   // Waits for no other host. A background writer comes to the foreground in the same tenure.
-  Task<Result<Attempt>> attempt(Purpose purpose, Claimant claimant);
+  Task<Result<Attempt>> attempt(Purpose purpose, const Claimant& claimant);
 
   // Everything must have been checkpointed. After a failure the lease may or may not be held.
-  Task<Status> release(bool tidy_due, bool stay_reader, bool has_root);
-  // The next release is of a guest that lives on.
-  void note_stranded_guest() { strands_a_guest_ = is_foreground_writer(); }
+  Task<Status> release(bool tidy_due, bool stay_reader, bool has_root, Amendment tickets);
   Task<Status> unshare();
   // Takes out of the record whatever a failed claim has put there.
   Task<Status> end_doubt();
@@ -61,23 +63,13 @@ class Lease {
   // Needs no lease. But only the host that held it last can vouch for its release.
   Task<Status> name_successor(Incarnation successor, bool with_release);
   Task<Status> cancel_successor(Incarnation successor);  // if it is the one that is named
-  // The writer's guest has no lock, and goes on after a switchover. Its targets are left over.
-  Task<Status> note_running_on();
-  // The same for a guest that has no lease. It does nothing if that guest would be refused, or the
-  // writer is neither its source nor itself. Otherwise `tell` is first given the cancellation.
-  Task<Status> note_running_on(Token guests, std::function<void(uint32_t)> tell);
-  // A restart adopts the names of open files (volume/adoption.h), and the rest at their next open.
-  bool names_an_earlier_life(const LeaseRecord& lease) const;
-  Task<Status> inherit_name();
+  // It would change the record, or the last such change may or may not have been made.
+  bool needs(const Amendment& tickets) const;
+  Task<Status> amend_tickets(Amendment tickets);
+  Task<Status> publish_links(Ticket ticket,
+                             LinkHashes links);  // if it is the latest; needs no lease
   // Needs no lease. A guest that waits for a resume is refused, as after a reader lease.
   Task<Status> note_sharing();
-  Task<Status> forget_stranded_guests();  // needs no lease
-  // Nor does this. For a stopped guest here.
-  // With nothing, it takes back the listing of a `left_over` guest.
-  Task<Status> list_stranded_guest(std::optional<GuestsHold> guest);
-  // By our copies of the record and the slots.
-  bool lists_an_ended_guest() const;
-  Task<Status> strike_off_ended_guests();
   Task<Status> reload() { return claim_.load(); }
   Task<Result<bool>> has_other_readers();
 
@@ -88,18 +80,18 @@ class Lease {
   };
 
   Task<Status> load_with_its_hosts(Purpose purpose);
-  void enter(LeaseRecord& next, Purpose purpose, Claimant claimant) const;
+  void enter(LeaseRecord& next, Purpose purpose, const Claimant& claimant) const;
+  // Nothing if only the root page can tell.
+  std::optional<Ruling> rule_on_bid(const LeaseRecord& lease, const Claimant& claimant) const;
+  void ask_for(LeaseRecord& lease) const;
   template <typename Also>
   Task<Status> withdraw(Standing keep, Also also);
   template <typename Amend>
   Task<Status> amend(Amend change);
   bool is_ours(const LeaseRecord& lease) const;
   HostTag host_tag() const { return context_.host; }
-  void note_guests(LeaseRecord& lease, Purpose purpose, Claimant claimant) const;
-  void note_cancellation(LeaseRecord& lease) const;
   void note_hold(LeaseRecord& lease) const;
-  void keep_for_successor(LeaseRecord& lease, Duration wait) const;
-  bool note_writers_end(LeaseRecord& lease) const;
+  void note_writers_end(LeaseRecord& lease) const;
 
   LeaseContext& context_;
   HostSession& session_;
@@ -108,7 +100,7 @@ class Lease {
   Standing standing_;
   bool in_doubt_ = false;
   bool root_is_recorded_ = false;
-  bool strands_a_guest_ = false;
+  bool are_tickets_in_doubt_ = false;
   Tenure tenure_;
 };
 
@@ -119,7 +111,9 @@ class Contest {
   Contest(LeaseContext& context, FileId file, Purpose purpose, Claimant claimant,
           Duration deadline);
 
-  void begin_attempt() { is_last_attempt_ = context_.has_passed(deadline_); }
+  void begin_attempt() {
+    is_last_attempt_ = claimant_.is_hurried || context_.has_passed(deadline_);
+  }
   // Fails when it is time to give up.
   Task<Status> await_next_attempt(Lease::Attempt lost);
 

@@ -24,53 +24,7 @@ bool is_shared_by_rival(const Token& token, const Finding& disk) {
   return writes && token.sharing != disk.sharing && guard("resume_checks_readers");
 }
 
-bool is_handed_over_to_it(const Migration& migration) {
-  return migration.is_handed_over &&
-         !(migration.is_another_stop && guard("hand_over_excuses_only_its_own_target"));
-}
-
-bool is_written_since_arrival(const Finding& disk, Tenure source) {
-  return source != Tenure{} && disk.carried_on.is_anothers(disk.last_written_in, source) &&
-         guard("late_target_is_superseded");
-}
-
-bool has_source_run_on(const Migration& migration) {
-  return migration.has_run_on && guard("target_checks_that_source_stayed_stopped");
-}
-
-bool is_written_since_hand_over(const Token& token, const Finding& disk) {
-  return token.has_handed_over && disk.last_written_in > token.seen_at_hand_over &&
-         guard("local_source_is_superseded");
-}
-
-Verdict judge_run(const Token& token, const Finding& disk) {
-  if (is_written_since_hand_over(token, disk)) return Verdict::written_since_hand_over;
-  if (token.has_run || is_handed_over_to_it(disk.migration)) return Verdict::go_on;
-  if (disk.migration.is_stranded) return Verdict::written_since_pause;
-  if (is_written_since_arrival(disk, disk.migration.source)) return Verdict::written_since_arrival;
-  if (has_source_run_on(disk.migration)) return Verdict::source_ran_on;
-  return Verdict::go_on;
-}
-
-// With no lock, a migration's source holds no lease on a disk that it has only read.
-bool is_left_behind(const Token& token, const Finding& disk) {
-  return token.stage == Stage::fresh && token.handoffs_at_open < disk.arrival &&
-         guard("source_that_never_wrote_is_superseded");
-}
-
-// With no lock there is no Occasion::run. A source that keeps its descriptor goes on in the same
-// tenure after a failed migration, so only the cancellation of the name tells of that.
-bool is_left_over(const Token& token, const Finding& disk) {
-  const bool is_cancelled = token.harmless_cancellation().value_or(UINT32_MAX) < disk.cancellation;
-  const bool is_late =
-      token.is_yet_to_arrive() && is_written_since_arrival(disk, token.opened_during);
-  return token.stage == Stage::fresh && (is_cancelled || is_late) &&
-         guard("left_over_target_is_superseded");
-}
-
 Verdict judge_lease(const Token& token, const Finding& disk) {
-  if (is_left_behind(token, disk)) return Verdict::written;
-  if (is_left_over(token, disk)) return Verdict::written_since_arrival;
   const bool is_superseded =
       token.stage != Stage::fresh && is_written(token, disk) && guard("old_handle_is_superseded");
   return is_superseded ? Verdict::written : Verdict::go_on;
@@ -91,7 +45,7 @@ Verdict judge_restart(const Token& token, const Finding& disk) {
   return is_written_under_it ? Verdict::written : Verdict::go_on;
 }
 
-// It had nothing that a takeover could cost it. Occasion::run will see to other writers.
+// It had nothing that a takeover could cost it. Its ticket will see to other writers.
 Verdict judge_comeback(const Token& token, const Finding& disk) {
   ATSFS_ASSERT(token.has_handed_over && !token.needs_lease());
   return token.lineage.history == disk.lineage.history ? Verdict::go_on : Verdict::writes_lost;
@@ -127,8 +81,6 @@ Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
       return judge_lease(token, disk);
     case Occasion::read:
       return judge_read(token, disk);
-    case Occasion::run:
-      return judge_run(token, disk);
     case Occasion::restart:
       return judge_restart(token, disk);
     case Occasion::comeback:
@@ -137,15 +89,6 @@ Verdict judge(const Token& token, const Finding& disk, Occasion occasion) {
       return judge_resume(token, disk);
   }
   std::unreachable();
-}
-
-bool may_run_on(const Token& token, const LeaseRecord& lease, HostTag host) {
-  const Finding disk{.last_written_in = lease.last_hold_by_other_than(host).tenure,
-                     .carried_on = lease.carried_on,
-                     .cancellation = lease.last_cancellation,
-                     .arrival = lease.last_arrival_on_other_than(host)};
-  return token.stage != Stage::superseded && !token.has_let_go &&
-         judge_lease(token, disk) == Verdict::go_on;
 }
 
 bool is_taken(const Token& token, const Finding& disk) {
@@ -161,16 +104,6 @@ Error explain(Verdict verdict, std::string_view rival) {
       break;
     case Verdict::written:
       return because("the file has been written since this handle last held it; open it again");
-    case Verdict::written_since_hand_over:
-      return because("the image has been written since this QEMU gave it up");
-    case Verdict::written_since_arrival:
-      return because("the image has been written since this QEMU started, by another guest");
-    case Verdict::source_ran_on:
-      return because(
-          "another guest, perhaps this one's source, was resumed since this QEMU started");
-    case Verdict::written_since_pause:
-      return because(
-          "the image has been written or rolled back since this guest last stopped on it");
     case Verdict::taken_over:
       return because("a peer took this host over; try 'atsfs resume'");
     case Verdict::lock_ended:
@@ -213,21 +146,12 @@ Token having_left(Token token, const Finding& disk) {
 Token having_reopened(Token token, const Token& earlier) {
   if (!guard("reopened_disk_remembers")) return token;
   if (token.program == Program::unknown) token.program = earlier.program;
-  token.opened_during = earlier.opened_during;
-  token.opened_before = earlier.opened_before;
-  token.handoffs_at_open = earlier.handoffs_at_open;
-  token.is_too_late = earlier.is_too_late;
   token.was_open_for_writing |= earlier.was_open_for_writing;
   token.has_let_go = earlier.has_let_go;
+  token.guest = earlier.guest;
   token.has_run = earlier.has_run;
   token.has_written = earlier.has_written;
-  token.may_only_read = earlier.may_only_read;
-  token.seeks = earlier.seeks;
-  token.own_cancellation = earlier.own_cancellation;
-  token.owes_a_cancellation = earlier.owes_a_cancellation;
-  token.is_overtaken = earlier.is_overtaken;
   token.has_handed_over = earlier.has_handed_over;
-  token.seen_at_hand_over = earlier.seen_at_hand_over;
   if (earlier.stage == Stage::fresh) return token;
   token.stage = earlier.stage;
   token.life = earlier.life;
@@ -250,7 +174,8 @@ std::optional<Token> load_token(const SavedToken& saved) {
   decoder(token);
   const bool is_known = is_all_zeros(decoder.rest()) && token.stage <= Stage::superseded &&
                         token.access <= Access::exclusive &&
-                        token.program <= Program::incoming_guest;
+                        token.program <= Program::incoming_guest &&
+                        token.guest.credential.kind <= Credential::Kind::pair;
   return is_known ? std::optional(token) : std::nullopt;
 }
 

@@ -1,6 +1,6 @@
-// "Has the disk changed since this guest last saw it?" A Token is what one Handle remembers, a
+// "Has the file changed since this handle last saw it?" A Token is what one Handle remembers, a
 // Finding is what the disk shows, and judge() is the only answer. No I/O. spec/resume.pml models
-// it.
+// it. A guest that begins a hold is judged by ticket_rule.h instead.
 //
 // Invariants:
 // - Tenures only rise, and a tenure is named in the root page before its first change. So "written
@@ -50,8 +50,6 @@ struct Token {
   Process process;  // if the front end knows
   Program program = Program::unknown;
   Lineage lineage;
-  Tenure opened_during;  // of the writer, on any host, that held the file then; 0 if none did
-  Tenure opened_before;  // the next to begin after that
 
   // What it has seen.
   Stage stage = Stage::fresh;
@@ -71,54 +69,29 @@ struct Token {
   GuestState guest;
   bool has_run = false;
   bool has_handed_over = false;
-  Tenure seen_at_hand_over;
 
   // For a migration with no locks.
   bool is_open_for_writing = false;
-  bool was_open_for_writing = false;       // ever, which outlasts a reopening
-  bool is_guests = false;                  // whose memory holds what it has read
-  uint32_t handoffs_at_open = UINT32_MAX;  // as the lease record counts them, once it is open
-  bool has_let_go = false;                 // because the successor asked. It never writes again.
-  bool has_written = false;                // ever, as a guest's
-  bool is_too_late = false;    // it was opened too long after the last of those to be its target
-  bool may_only_read = false;  // it may be the target of a stale guest: see Handle::check_source()
-  uint8_t seeks = 0;           // to the end, as far as they matter: see Handle::count_seek()
-  uint32_t own_cancellation = 0;     // the last that its guest has made, by going on
-  bool owes_a_cancellation = false;  // the array failed that, so its next change makes it
-  bool is_overtaken = false;  // another QEMU of this host, which may be its target, has written
+  bool was_open_for_writing = false;  // ever, which outlasts a reopening
+  bool is_guests = false;             // whose memory holds what it has read
+  bool has_let_go = false;            // because the successor asked. It never writes again.
+  bool has_written = false;           // ever, as a guest's
 
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
   bool needs_lease() const { return access != Access::none || has_changed; }
-  // It may be a migration's target, and has shown no sign that its guest runs.
-  bool is_yet_to_arrive() const {
-    return is_guests && opened_during != Tenure{} && !has_run && !has_written;
-  }
-  // Likewise by its command line, which also holds if its source had no lease.
-  bool may_be_a_target() const {
-    return program == Program::incoming_guest && !has_run && !has_written;
-  }
-  bool awaits_a_switchover() const { return may_be_a_target() && seeks < 2; }
-  // If it is yet to arrive, or may be a target: the last cancellation that does not refuse it.
-  std::optional<uint32_t> harmless_cancellation() const {
-    if (!may_be_a_target() && !is_yet_to_arrive()) return std::nullopt;
-    return std::max(handoffs_at_open, own_cancellation);
-  }
   // It wrote the file, or ran on it, and no longer holds it: as a migration's source.
   bool has_given_it_up() const {
     return !needs_lease() && (has_handed_over || has_let_go || stage >= Stage::left);
   }
 
   static void fields(auto& codec, auto& self) {
-    codec(self.file, self.process.id, self.process.birth, self.lineage, self.opened_during,
-          self.stage, self.life, self.seen, self.rival, self.sharing, self.access, self.has_changed,
-          self.takes_turns, self.has_lock, self.was_fenced, self.has_run, self.has_handed_over,
-          self.seen_at_hand_over);
-    codec(self.is_open_for_writing, self.handoffs_at_open, self.has_let_go, self.is_too_late);
-    codec(self.is_guests, self.was_open_for_writing);
-    codec(self.program, self.has_written, self.may_only_read);
-    codec(self.seeks, self.own_cancellation, self.owes_a_cancellation, self.is_overtaken);
-    codec(self.opened_before, self.guest);
+    codec(self.file, self.process.id, self.process.birth, self.program, self.lineage);
+    codec(self.stage, self.life, self.seen, self.rival, self.sharing);
+    codec(self.access, self.has_changed, self.takes_turns, self.has_lock, self.was_fenced);
+    codec(self.guest, self.has_run, self.has_handed_over);
+    codec(self.is_open_for_writing, self.was_open_for_writing, self.is_guests, self.has_let_go,
+          self.has_written);
   }
 };
 
@@ -126,16 +99,6 @@ struct Token {
 using SavedToken = std::array<uint64_t, 24>;
 SavedToken save(const Token& token);
 std::optional<Token> load_token(const SavedToken& saved);
-
-// What a guest that has yet to run here knows of its source. Only an export can learn the last
-// four; see export/image_notes.h.
-struct Migration {
-  Tenure source;                 // that held the image when the guest's QEMU started; 0 if none did
-  bool has_run_on = false;       // some guest has been resumed since then
-  bool is_handed_over = false;   // one that had been has stopped again, after the last write
-  bool is_another_stop = false;  // but this guest's memory is from a different stop
-  bool is_stranded = false;      // it stopped before the last write, and the lease listed a host
-};
 
 struct Finding {
   Lineage lineage;
@@ -147,18 +110,12 @@ struct Finding {
   Incarnation last_writer;
   Hold rival;
   Sharing sharing;
-  CarriedOn carried_on;
-  uint32_t cancellation = 0;  // see LeaseRecord
-  uint32_t arrival =
-      0;  // the latest handoff whose target, on another host, has written with no lock
   bool may_have_lost_writes = false;  // see Succession
-  Migration migration;
 };
 
 enum class Occasion {
   lease,     // this host has taken a lease on the file
   read,      // a guest has read its disk with no lease
-  run,       // the handle has its lease, and its guest is about to run
   restart,   // the handle's daemon has been replaced
   comeback,  // likewise, or its host was fenced, but only after its guest had flushed and handed
              // over
@@ -168,10 +125,6 @@ enum class Occasion {
 enum class Verdict {
   go_on,
   written,
-  written_since_hand_over,
-  written_since_arrival,
-  source_ran_on,
-  written_since_pause,
   taken_over,
   lock_ended,
   held_by_rival,
@@ -180,9 +133,6 @@ enum class Verdict {
 };
 
 Verdict judge(const Token& token, const Finding& disk, Occasion occasion);
-// By the record alone, in which any hold counts as a write: its guest could take the lease and go
-// on.
-bool may_run_on(const Token& token, const LeaseRecord& lease, HostTag host);
 // Another host has had the file since a takeover took it from the token's writer.
 bool is_taken(const Token& token, const Finding& disk);
 // Code::superseded. `rival` is the name of the host in the Finding.

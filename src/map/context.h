@@ -1,7 +1,6 @@
 // What every image on a host shares.
 #pragma once
 
-#include "cluster/lineage.h"
 #include "lease/context.h"
 #include "map/block_map.h"
 #include "map/fair_share.h"
@@ -32,7 +31,6 @@ struct ImageContext : LeaseContext {
   std::deque<Neighbours> on_workers = neighbours_on_workers(session.device());
   Semaphore reading_ahead{session.runtime()};
   Semaphore patching{session.runtime(), max_patches_per_host};
-  Lineage lineage;             // known once it has joined
   bool records_times = false;  // see names/attributes.h
   bool is_hurried = false;     // see Volume::hurry()
   uint64_t first_writes = 0, blocks_freed = 0;

@@ -1,16 +1,19 @@
 #include "names/name_changes.h"
 
 #include "claim/claim.h"
-#include "lease/stranded_guests.h"
 #include "names/attributes.h"
 
 namespace atsfs {
 namespace {
 
-bool may_have_a_stopped_guest(const Registry& registry, FileId file) {
-  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
-    return peer.is_live() && (peer.record.bulletin.stopped_on & bit_of_file(file));
-  });
+// Long enough for the kernel to tell us of the close of a guest that has ended.
+constexpr Duration wait_for_a_guests_end = 2s, look_for_a_guests_end = 20ms;
+
+// As its disk, or beneath that.
+bool is_used_by_a_guest(const User& user) {
+  const Token& token = user.token;
+  const bool is_a_guest = runs_a_guest(token.program) || token.guest.credential.is_a_guests();
+  return is_a_guest && token.needs_lease() && !user.is_suspended;
 }
 
 }  // namespace
@@ -195,13 +198,7 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     co_return kind == FileKind::directory ? fail(not_a_directory())
                                           : fail(Code::is_directory, "a directory");
   }
-  // To take the lease would cost such a guest its resume, even if we then refuse.
-  if (kind == FileKind::regular && may_have_a_stopped_guest(context_.registry, named.id)) {
-    const auto records = co_await read_file(session_, named.id);
-    if (failed_with(records, Code::stale)) co_return false;
-    CO_TRY(records);
-    CO_TRY(co_await outwait_lost_guests(named.id, records->lease));
-  }
+  CO_TRY(co_await outwait_guests(named.id));
   attempt.outgoing = std::make_unique<Handle>(images_.get(named.id));
   Status status =
       co_await attempt.outgoing->image().hold_for_removal(attempt.outgoing->user(), kind);
@@ -212,30 +209,25 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     if (!owner || owner->id != named.id) co_return false;
   }
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
-  if (status && kind == FileKind::regular) {
-    const LeaseRecord lease = attempt.outgoing->image().lease_holder().basis();
-    status = co_await outwait_lost_guests(named.id, lease);
-  }
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
   co_return true;
 }
 
-// Only this file's lease keeps such a guest from being migrated to whatever gets its name.
-Task<Status> NameChanges::outwait_lost_guests(FileId file, LeaseRecord lease) {
-  Registry& registry = context_.registry;
-  const Duration deadline = context_.deadline(wait_for_a_guests_end);
-  while (const auto host = find_living_guest(lease, file, registry, context_.geometry())) {
+// Its lease keeps other hosts from deleting a running guest's file, but not its own.
+Task<Status> NameChanges::outwait_guests(FileId file) {
+  const std::shared_ptr<Image> image = images_.find(file);
+  if (!image || !guard("running_guests_file_is_not_removed")) co_return ok();
+  for (const Duration deadline = context_.deadline(wait_for_a_guests_end);;) {
+    const auto guest = std::ranges::find_if(image->users(), is_used_by_a_guest);
+    if (guest == image->users().end()) co_return ok();
     if (context_.has_passed(deadline)) {
       co_return fail(Code::busy,
-                     "a guest that lost this file may still live on {}. Run 'atsfs resume' there, "
-                     "and end the processes that 'atsfs status' still lists",
-                     name_of(registry, context_.geometry(), *host));
+                     "a guest on this host, process {}, is using this file; end it first",
+                     guest->token.process.id);
     }
     CO_TRY(co_await session_.sleep(look_for_a_guests_end));
-    CO_TRY(co_await registry.refresh());
   }
-  co_return ok();
 }
 
 Task<Status> NameChanges::check_removal(const Caller& caller, const Named& named) {

@@ -1,7 +1,8 @@
 #include "volume/sweeper.h"
 
+#include <set>
+
 #include "base/hooks.h"
-#include "lease/stranded_guests.h"
 
 namespace atsfs {
 namespace {
@@ -23,17 +24,13 @@ Task<> Sweeper::run(bool inherited) {
   Duration routine = context_.deadline(routine_period);
   // What one sweep missed may be damaged for good, so the retries thin out and keep no flag up.
   Duration retry_delay{};
-  // So do the sweeps for a host that has returned, if they keep finding it listed.
-  Duration next_look{}, look_delay{};
   do {
     const bool asked = std::ranges::any_of(context_.registry.peers(),
                                            [](const Peer& peer) { return peer.record.sweep_due; });
     const bool due = context_.registry.is_janitor()
                          ? asked || context_.has_passed(routine)
                          : retry_delay > 0s && context_.has_passed(routine);
-    const bool has_a_host_returned =
-        !unfinished_ && context_.has_passed(next_look) && has_a_listed_host_returned();
-    if (!begun && (std::exchange(inherited, false) || due || has_a_host_returned)) {
+    if (!begun && (std::exchange(inherited, false) || due)) {
       context_.tidy_queue.begin_sweep();
       begun = true;
     }
@@ -46,11 +43,6 @@ Task<> Sweeper::run(bool inherited) {
     retry_delay =
         *complete ? 0s : std::clamp(2 * retry_delay, 2 * session_.beat_interval(), routine_period);
     routine = context_.deadline(*complete ? routine_period : retry_delay);
-    const bool is_still_listed = has_a_listed_host_returned();
-    next_look = context_.deadline(is_still_listed ? look_delay : 0s);
-    look_delay = is_still_listed
-                     ? std::clamp(2 * look_delay, 2 * session_.beat_interval(), routine_period)
-                     : 0s;
   } while (co_await context_.heartbeat.next_tick());
 }
 
@@ -59,7 +51,6 @@ Task<Result<bool>> Sweeper::sweep() {
   for (const Peer& peer : context_.registry.peers()) {
     if (peer.record.sweep_due) ended.push_back(peer.incarnation());
   }
-  listed_hosts_.clear();
   bool complete = true;
   if (guard("sweep_finds_orphans")) {
     CO_ASSIGN(complete, co_await find_work());
@@ -90,9 +81,6 @@ Task<Result<bool>> Sweeper::find_work() {
       }
       const Status dropped = co_await drop_stray_mark({first + step, lease.generation}, lease);
       complete &= dropped.has_value();
-      const Status struck =
-          co_await strike_off_ended_guests({first + step, lease.generation}, lease);
-      complete &= struck.has_value();
       if (!context_.registry.has_ended(lease.writer)) continue;
       if (!inode.linked || lease.tidy_due || lease.writer) {
         context_.tidy_queue.add({first + step, lease.generation});
@@ -111,30 +99,6 @@ Task<Status> Sweeper::drop_stray_mark(FileId file, const LeaseRecord& lease) {
   if (!has_our_mark) co_return ok();
   const std::shared_ptr<Image> image = images_.get(file);
   co_return co_await image->lease_holder().drop_stray_mark();
-}
-
-// Nobody else looks at a lease that no host holds. Another's write can make this do nothing, so a
-// host is watched until a sweep has found it on none.
-Task<Status> Sweeper::strike_off_ended_guests(FileId file, const LeaseRecord& lease) {
-  for (const Hold& hold : lease.stranded) {
-    if (hold != Hold{}) listed_hosts_.insert(hold.host);
-  }
-  if (lease.writer && !lease.background && context_.registry.has_ended(lease.writer))
-    listed_hosts_.insert(lease.last_holder);  // as the next claim would
-  LeaseRecord shortened = lease;
-  forget_ended_guests(shortened, file, context_.registry, context_.geometry());
-  if (!forget_ended_writer(shortened, context_.registry, context_.geometry()) &&
-      shortened.stranded == lease.stranded) {
-    co_return ok();
-  }
-  const std::shared_ptr<Image> image = images_.get(file);
-  co_return co_await image->lease_holder().strike_off_ended_guests();
-}
-
-bool Sweeper::has_a_listed_host_returned() const {
-  return std::ranges::any_of(listed_hosts_, [&](HostTag host) {
-    return says_it_has_no_stopped_guest(host, context_.registry, context_.geometry());
-  });
 }
 
 Task<Status> Sweeper::clear_flag(Incarnation ended) {

@@ -1,11 +1,7 @@
 // Reads the file table for work that an ended incarnation left behind: deleted files that still
 // have blocks, discards that were never freed, and a rename that had not yet unlinked what it
 // replaced. It only finds the work; the leases and name locks make it safe for two hosts to sweep.
-// It also shortens the lists of lease/stranded_guests.h, and sweeps again when a host that it has
-// seen on one is back.
 #pragma once
-
-#include <set>
 
 #include "names/directories.h"
 
@@ -24,8 +20,6 @@ class Sweeper {
   Task<Result<bool>> sweep();
   Task<Result<bool>> find_work();
   Task<Status> drop_stray_mark(FileId file, const LeaseRecord& lease);
-  Task<Status> strike_off_ended_guests(FileId file, const LeaseRecord& lease);
-  bool has_a_listed_host_returned() const;
   Task<Status> clear_flag(Incarnation ended);
 
   ImageContext& context_;
@@ -33,7 +27,6 @@ class Sweeper {
   Images& images_;
   Directories& directories_;
   bool unfinished_ = false;
-  std::set<HostTag> listed_hosts_;
 };
 
 }  // namespace atsfs

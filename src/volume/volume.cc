@@ -1,7 +1,5 @@
 #include "volume/volume.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/hooks.h"
 #include "claim/fencing.h"
 #include "claim/settings_note.h"
@@ -9,9 +7,9 @@
 #include "cluster/membership.h"
 #include "image/tidier.h"
 #include "image/waking.h"
-#include "lease/stranded_guests.h"
 #include "locks/locks.h"
 #include "names/commits.h"
+#include "names/replaced_file.h"
 #include "volume/adoption.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
@@ -48,7 +46,7 @@ struct Volume::Parts {
         adoption(context, images, locks, directories, options.inherited_files) {
     context.records_times = options.records_times;
     uses_the_settings_note = options.uses_the_settings_note;
-    context.earlier_lives = options.earlier_lives;
+    context.settle_name = std::bind_front(settle_name_of, std::ref(session), std::ref(directories));
   }
 
   std::shared_ptr<Image> image_for(const Token& token);
@@ -58,13 +56,6 @@ struct Volume::Parts {
   }
   Task<> watch_superblock(std::function<void(VolumeOutline)> save_outline);
   Task<Status> give_everything_back();
-  Task<> tend_stranded_guests(std::map<FileId, GuestsHold> stopped, std::vector<Token> idle);
-  Task<> find_overtaken_guests(std::vector<Token> idle);
-  bool is_found_overtaken(const Token& token) const {
-    return std::ranges::any_of(overtaken, [&](const Token& found) {
-      return found.process == token.process && found.file == token.file;
-    });
-  }
 
   HostSession session;
   Membership membership;
@@ -83,11 +74,6 @@ struct Volume::Parts {
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
   Signal never{session.runtime()};
-  // Once for each stop is enough, and leaves the operator the last word.
-  std::map<FileId, GuestsHold> listed_as_stranded;
-  std::set<FileId> no_longer_left_over;
-  std::vector<Token> overtaken;
-  bool is_tending = false;
   bool uses_the_settings_note = false;
 
   template <typename T>
@@ -435,128 +421,7 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
                                      mode == HandoffMode::release);
 }
 
-bool Volume::announce_stopped_guests(std::span<const FileId> files) {
-  if (!parts_->session.has(Feature::stale_guests)) return false;
-  Bulletin& bulletin = parts_->heartbeat.bulletin();
-  bulletin.has_counted_guests = true;
-  const uint32_t before = std::exchange(bulletin.stopped_on, 0);
-  for (FileId file : files) bulletin.stopped_on |= bit_of_file(file);
-  if (before & ~bulletin.stopped_on) parts_->heartbeat.announce_soon();
-  return true;
-}
-
-std::vector<Token>& Volume::stranded_guests() { return parts_->context.stranded; }
-
-Task<> Volume::Parts::tend_stranded_guests(std::map<FileId, GuestsHold> stopped,
-                                           std::vector<Token> idle) {
-  // The slot's word may not do that: a guest that has been refused since still counts there.
-  for (FileId file : std::exchange(no_longer_left_over, {})) {
-    if (context.closing) break;
-    const std::shared_ptr<Image> image = images.get(file);
-    (void)co_await image->lease_holder().list_stranded_guest(std::nullopt);
-  }
-  std::erase_if(stopped, [&](const auto& entry) {
-    return listed_as_stranded.contains(entry.first) ||
-           entry.first.index.value >= context.geometry().files;
-  });
-  if (!stopped.empty()) {
-    // Or a peer would strike this host off on its old word.
-    const Status announced = co_await heartbeat.announce();
-    if (!announced) stopped.clear();
-  }
-  for (const auto& [file, guest] : stopped) {
-    if (context.closing) break;
-    const std::shared_ptr<Image> image = images.get(file);
-    const Status listed = co_await image->lease_holder().list_stranded_guest(guest);
-    if (listed) listed_as_stranded[file] = guest;
-  }
-  (void)co_await images.strike_off_ended_guests();
-  co_await find_overtaken_guests(std::move(idle));
-  is_tending = false;
-}
-
-Task<> Volume::Parts::find_overtaken_guests(std::vector<Token> idle) {
-  std::vector<Token> found;
-  for (const Token& token : idle) {
-    if (context.closing || token.file.index.value >= context.geometry().files) continue;
-    Result<bool> is_overtaken = true;
-    const std::shared_ptr<Image> image = images.get(token.file);
-    if (token.stage != Stage::superseded) is_overtaken = co_await image->has_overtaken(token);
-    if (is_overtaken.value_or(false)) {
-      const Result<bool> is_harmless = co_await image->is_only_cancelled(token);
-      is_overtaken = is_harmless;
-      if (is_harmless) is_overtaken = !*is_harmless;
-    }
-    const bool was_overtaken = is_found_overtaken(token);
-    if (!is_overtaken.value_or(was_overtaken)) continue;
-    found.push_back(token);
-    if (was_overtaken) continue;
-    spdlog::info("process {} may be left over, with an old memory of inode {}", token.process.id,
-                 token.file.inode_number());
-  }
-  overtaken = std::move(found);
-}
-
-void Volume::tend_stranded_guests(std::map<FileId, GuestsHold> stopped, std::vector<Token> idle) {
-  if (is_fenced() || parts_->context.closing || !parts_->session.has(Feature::stale_guests)) return;
-  std::erase_if(parts_->listed_as_stranded, [&](const auto& listed) {
-    const auto& [file, hold] = listed;
-    if (stopped.contains(file)) return stopped.at(file) != hold;
-    if (hold.known == left_over) parts_->no_longer_left_over.insert(file);
-    return true;
-  });
-  if (std::exchange(parts_->is_tending, true)) return;
-  parts_->session.background().spawn(
-      parts_->tend_stranded_guests(std::move(stopped), std::move(idle)));
-}
-
-bool Volume::may_have_gone_back(Lineage since) const {
-  return since.history != lineage().history || parts_->membership.may_have_lost_writes(since);
-}
-
-bool Volume::is_left_over(const Token& idle) const {
-  // A target may only have been cancelled.
-  return (idle.stage == Stage::superseded && !idle.harmless_cancellation()) ||
-         parts_->is_found_overtaken(idle);
-}
-
 void Volume::hurry() { parts_->context.is_hurried = true; }
-
-Task<Status> Volume::note_running_on(Handle& handle) {
-  const Token token = handle.token();
-  if (token.is_overtaken && guard("overtaken_source_lets_go")) co_return co_await handle.let_go();
-  if (token.lineage.history != parts_->context.lineage.history) co_return ok();
-  const std::shared_ptr<Image> image = parts_->images.get(token.file);
-  if (!handle.is_suspended() && handle.user().has_changed) {
-    image->refuse_targets_of(token.process);
-    co_return co_await image->lease_holder().note_running_on();
-  }
-  auto tell = [&](uint32_t cancellation) {
-    handle.user().amend([=](Token& next) { next.own_cancellation = cancellation; });
-    image->refuse_targets_of(token.process);
-  };
-  co_return co_await image->lease_holder().note_running_on(token, tell);
-}
-
-Task<Status> Volume::forget_stranded_guests(FileId file) {
-  const std::shared_ptr<Image> image = parts_->images.get(file);
-  co_return co_await image->lease_holder().forget_stranded_guests();
-}
-
-Task<Result<std::string>> Volume::host_of_lost_guest(FileId file) {
-  ImageContext& context = parts_->context;
-  if (!context.session.has(Feature::stale_guests)) co_return "";
-  CO_ASSIGN(const FileRecords records, co_await read_file(context.session, file));
-  if (!records.lease.writer && !records.lease.has_stranded_guests()) co_return "";
-  for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
-    CO_TRY(co_await context.registry.refresh());
-    const auto lost = find_lost_guest(records.lease, file, context.registry, context.geometry());
-    if (!lost) co_return "";
-    if (!lost->is_mounted || context.has_passed(deadline))
-      co_return name_of(context.registry, context.geometry(), lost->host);
-    CO_TRY(co_await context.session.sleep(look_for_a_guests_end));
-  }
-}
 
 Task<Result<std::string>> Volume::writer_of(FileId file) {
   CO_ASSIGN(const FileRecords records, co_await read_file(parts_->session, file));

@@ -19,7 +19,6 @@
 #include "device/device.h"
 #include "image/handle.h"
 #include "layout/superblock.h"
-#include "lease/guests_hold.h"
 #include "volume/inherited_file.h"
 
 namespace atsfs {
@@ -49,7 +48,6 @@ struct MountOptions {
   LastingMemory* memory = nullptr;
   // The files that a killed daemon had open. What it held of them is adopted: see adoption.h.
   std::vector<InheritedFile> inherited_files;
-  std::vector<Incarnation> earlier_lives;  // see LeaseContext
   // What that daemon last gave to `save_outline`, as it did with each heartbeat. See attach.h.
   VolumeOutline last_outline;
   std::function<void(VolumeOutline)> save_outline;
@@ -183,24 +181,6 @@ class Volume {
   Task<Status> cancel_handoff(FileId file, std::string host);
   // For a host that is about to leave: a read that a writer keeps starving fails at once.
   void hurry();
-  // See lease/stranded_guests.h. False if this volume does not record them yet.
-  bool announce_stopped_guests(std::span<const FileId> files);
-  // The guests that this life has itself taken a file from. The caller drops those that have ended.
-  std::vector<Token>& stranded_guests();
-  // In the background: lists this host in the leases of its `stopped` guests, strikes off the
-  // ended guests in those that it holds, and looks which of its `idle` guests have been overtaken.
-  void tend_stranded_guests(std::map<FileId, GuestsHold> stopped, std::vector<Token> idle);
-  // The LUN may be older than it was in that lineage, whatever its tenures say.
-  bool may_have_gone_back(Lineage since) const;
-  // By the last such look. A token that has changed since, as by a claim, is not known to be.
-  bool is_left_over(const Token& idle) const;
-  // The name of a host on which a guest that has lost the file may live, or nothing.
-  Task<Result<std::string>> host_of_lost_guest(FileId file);
-  Task<Status> forget_stranded_guests(FileId file);
-  // Its guest has no lock, and goes on after a switchover. That refuses its targets, or else itself
-  // if one on this host has written. The handle may be suspended, for to wait for its resume would
-  // also refuse a target that is started meanwhile.
-  Task<Status> note_running_on(Handle& handle);
   // The name of the live host that is writing the file, or nothing.
   Task<Result<std::string>> writer_of(FileId file);
   // How long the takeover of the file's writer may take. Zero unless that is another host, and

@@ -33,15 +33,13 @@ bool drop_lost_readers(const Wreck& wreck, LeaseRecord& lease) {
   return has_dropped;
 }
 
-// Guests that outlive the repair compare these with what they once saw.
+// Guests that outlive the repair compare these with what they once saw. No ticket is kept.
 void keep_counters(const LeaseRecord& old, LeaseRecord& next) {
   next.reuse_count = old.reuse_count;
   next.handoffs = old.handoffs;
-  next.last_cancellation = old.last_cancellation;
-  next.cancelled_for = old.cancelled_for;
-  next.stranded = old.stranded;
   next.last_sharing = old.last_sharing;
-  next.last_arrival = next.earlier_arrival = old.last_arrival;
+  next.padding = old.padding;
+  next.more_padding = old.more_padding;
 }
 
 void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {

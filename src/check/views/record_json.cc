@@ -121,28 +121,43 @@ struct Render {
     return {FIELD(owner), FIELD(tenure), FIELD(zeroed), FIELD(used)};
   }
   static Json of(const Hold& record) { return {FIELD(host), FIELD(tenure)}; }
-  static Json of(const CarriedOn& record) { return {FIELD(first), FIELD(last)}; }
   static Json of(const Sharing& record) { return {FIELD(host), FIELD(count)}; }
   static Json of(const CloneOrigin& record) { return {FIELD(file), FIELD(epoch)}; }
   static Json of(const LeaseRecord& record) {
-    return {FIELD(generation),      FIELD(in_use),
-            FIELD(writer),          FIELD(tenure),
-            FIELD(background),      FIELD(reuse_count),
-            FIELD(tidy_due),        FIELD(damaged),
-            FIELD(successor),       FIELD(successor_deadline),
-            FIELD(last_holder),     FIELD(awaits_release),
-            FIELD(taken_back),      FIELD(readers),
-            FIELD(has_root),        FIELD(last_held_in),
-            FIELD(earlier_hold),    FIELD(is_locked),
-            FIELD(handoffs),        FIELD(is_name_only),
-            FIELD(awaits_source),   FIELD(is_asked_for),
-            FIELD(last_sharing),    FIELD(last_arrival),
-            FIELD(earlier_arrival), FIELD(is_abandoned),
-            FIELD(carried_on),      FIELD(last_cancellation),
-            FIELD(cancelled_for),   FIELD(stranded),
-            FIELD(ticket),          FIELD(good),
-            FIELD(good_since),      FIELD(links),
-            FIELD(origin)};
+    return {FIELD(generation),
+            FIELD(in_use),
+            FIELD(writer),
+            FIELD(tenure),
+            FIELD(background),
+            FIELD(reuse_count),
+            FIELD(tidy_due),
+            FIELD(damaged),
+            FIELD(successor),
+            FIELD(successor_deadline),
+            FIELD(last_holder),
+            FIELD(awaits_release),
+            FIELD(taken_back),
+            FIELD(readers),
+            FIELD(has_root),
+            FIELD(last_held_in),
+            FIELD(earlier_hold),
+            FIELD(is_locked),
+            FIELD(handoffs),
+            FIELD(is_name_only),
+            FIELD(was_free_when_named),
+            FIELD(is_asked_for),
+            FIELD(last_sharing),
+            FIELD(padding),
+            FIELD(is_abandoned),
+            FIELD(more_padding),
+            FIELD(ticket),
+            FIELD(good),
+            FIELD(good_since),
+            FIELD(links),
+            FIELD(origin),
+            FIELD(shared),
+            FIELD(successor_host),
+            FIELD(successor_until)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),

@@ -1,0 +1,85 @@
+#include "image/hold_keeper.h"
+
+#include "lease/successor.h"
+
+namespace atsfs {
+
+const User* HoldKeeper::find_source(const User& user, const Credential& shown,
+                                    const LeaseRecord& lease) const {
+  if (shown.kind != Credential::Kind::pair) return holds_.find_holder(shown.ticket);
+  const bool is_the_only_holders = is_of_the_latest_hold(shown, lease) && holds_.may_let_go();
+  return is_the_only_holders ? holds_.find_holder_beside(&user) : nullptr;
+}
+
+Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure) {
+  CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
+  if (user.token.guest.is_holding) co_return ok();
+  holds_.draw(user);
+  const LeaseRecord lease = lease_holder_.with_ended_holds();
+  const GuestState guest = Bid{user.token.guest, user.links}.as_shown_to(lease);
+  const Ticket shown = guest.credential.ticket;
+  const User* const source = find_source(user, guest.credential, lease);
+
+  Proof proof = proof_of(guest, lease, lease_holder_.written_in(), context_.lineage.history);
+  Holder holder = holds_.find_holder_beside(&user) ? Holder::neighbour : Holder::nobody;
+  if (source) {
+    proof = Proof::heard;  // even if the lease shows a neighbour's ticket
+    const bool stays = holds_.has_a_lock(*source) || source->token.guest.drawn != Ticket{};
+    holder = stays ? Holder::other : Holder::its_source;
+  }
+  const Ruling ruling = rule_on(proof, holder);
+  if (ruling != Ruling::admit && ruling != Ruling::ask) co_return fail(explain(ruling));
+  if (source) holds_.let_go(*source);
+
+  const bool is_alone = !holds_.find_holder_beside(&user);
+  const bool shares = !is_alone || is_shared(shown, lease_holder_.with_ended_holds());
+  // A pair cannot tell two holds of one tenure apart.
+  const bool ends_pairs = is_alone && !is_a_new_tenure && context_.session.has(Feature::handoffs);
+  CO_TRY(co_await lease_holder_.amend_tickets([&](LeaseRecord& next) {
+    stop_sharing(next, shown);
+    if (!shares) next.shared = 0;
+    // A second QEMU that is about to fail must not cost a running guest its target.
+    if (is_alone)
+      make_latest(next, context_.session.has(Feature::tickets) ? guest.drawn : Ticket{});
+    next.handoffs += ends_pairs;
+  }));
+  holds_.amend(user, [=](GuestState& next) {
+    next.shares = shares;
+    next.drawn = guest.drawn;
+  });
+  user.has_changed |= purpose == Purpose::write;
+  holds_.begin(user, lease_holder_.finding(), lease_holder_.lease().tenure());
+  co_return ok();
+}
+
+Task<Status> HoldKeeper::renew(User& user) {
+  CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
+  const GuestState& guest = user.token.guest;
+  if (!guest.is_holding || guest.drawn == Ticket{}) co_return ok();
+  const HostSession& session = context_.session;
+  CO_TRY(co_await lease_holder_.amend_tickets([&](LeaseRecord& next) {
+    enter_ticket(next, guest.credential.ticket, false, lease_holder_.written_in());
+    make_latest(next, session.has(Feature::tickets) ? guest.drawn : Ticket{});
+    next.handoffs += session.has(Feature::handoffs);
+    // An older host's target needs no more than the name to ask for the file.
+    if (!session.has(Feature::tickets)) forget_successor(next);
+  }));
+  if (guest.is_holding) holds_.take_drawn_ticket(user, lease_holder_.lease().tenure());
+  co_return ok();
+}
+
+Task<Status> HoldKeeper::clear_the_way(User& user) {
+  CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
+  CO_TRY(co_await lease_holder_.amend_tickets(
+      [&](LeaseRecord& next) { holds_.strike_for(user, next, lease_holder_.written_in()); }));
+  user.is_clear = holds_.ended() == 0 && user.token.guest.drawn == Ticket{};
+  co_return ok();
+}
+
+Task<Status> HoldKeeper::keep_the_list() {
+  CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
+  co_return co_await lease_holder_.amend_tickets(
+      [&](LeaseRecord& next) { carry_list_forward(next, lease_holder_.written_in()); });
+}
+
+}  // namespace atsfs

@@ -1,0 +1,215 @@
+#include "image/holds.h"
+
+#include "lease/ticket_rule.h"
+
+namespace atsfs {
+namespace {
+
+bool holds(const User& user) { return user.token.guest.is_holding && !user.is_suspended; }
+
+bool is_locking(const User& user) {
+  return user.access == Access::exclusive || user.token.access == Access::exclusive;
+}
+
+void hold_without_a_lock(User& user) {
+  user.has_changed = true;
+  user.amend([](Token& next) { next.has_changed = true; });
+}
+
+}  // namespace
+
+void Holds::amend(const User& user, const std::function<void(GuestState&)>& change) {
+  GuestState state = user.token.guest;
+  change(state);
+  for (User* each : users_.of_the_same_guest(user))
+    each->amend([&](Token& next) { next.guest = state; });
+}
+
+Ticket Holds::new_ticket() const {
+  return {std::max<uint64_t>(context_.session.runtime().random(), 1)};
+}
+
+Credential Holds::own(Ticket ticket, Tenure tenure) const {
+  Credential credential = Credential::of(ticket);
+  if (!has_tickets()) {
+    credential = {
+        .kind = Credential::Kind::pair, .tenure = tenure, .handoffs = Credential::any_handoffs};
+  }
+  credential.is_heard = true;
+  credential.history = context_.lineage.history;
+  return credential;
+}
+
+void Holds::draw(const User& user) {
+  if (user.token.guest.drawn != Ticket{}) return;
+  const Ticket last = user.token.guest.credential.ticket;
+  const bool is_new = last == Ticket{} || guard("every_hold_has_a_new_ticket");
+  amend(user, [&](GuestState& next) { next.drawn = is_new ? new_ticket() : last; });
+}
+
+void Holds::block_changes() {
+  for (User& user : users_) user.is_clear = false;
+  recall_();
+}
+
+bool Holds::has_a_lock(const User& user) const {
+  return std::ranges::any_of(users_.of_the_same_guest(user),
+                             [](const User* each) { return is_locking(*each); });
+}
+
+const User* Holds::find_holder(Ticket ticket) const {
+  for (const User& user : users_) {
+    if (holds(user) && ticket != Ticket{} && user.token.guest.credential.ticket == ticket)
+      return &user;
+  }
+  return nullptr;
+}
+
+const User* Holds::find_holder_beside(const User* user) const {
+  for (const User& other : users_) {
+    if (holds(other) && !(user && other.is_of_the_same_guest(*user))) return &other;
+  }
+  return nullptr;
+}
+
+bool Holds::may_let_go() const {
+  const User* const holder = find_holder_beside(nullptr);
+  return !holder || (holder->token.guest.drawn == Ticket{} && !find_holder_beside(holder));
+}
+
+void Holds::begin(User& user, const Finding& disk, Tenure tenure) {
+  // Its ticket outranks what its handles have seen.
+  for (User* each : users_.of_the_same_guest(user)) {
+    if (each->is_suspended) continue;
+    each->amend([&](Token& next) {
+      next.stage = Stage::fresh;
+      next = having_seen(next, disk);
+    });
+  }
+  if (user.has_changed) hold_without_a_lock(user);
+  take_drawn_ticket(user, tenure);
+}
+
+void Holds::take_drawn_ticket(const User& user, Tenure tenure) {
+  amend(user, [&](GuestState& next) {
+    next.links = {};
+    next.credential = own(std::exchange(next.drawn, {}), tenure);
+    next.is_holding = next.has_held = true;
+    next.owes_its_hold = false;
+  });
+}
+
+bool Holds::is_needed(const User& holder) const {
+  return std::ranges::any_of(users_.of_the_same_guest(holder), [](const User* user) {
+    return user->needs_writer() || user->token.needs_writer();
+  });
+}
+
+void Holds::end(const User& holder) {
+  bool overlaps = false;
+  for (const User& other : users_) {
+    if (!holds(other) || other.is_of_the_same_guest(holder)) continue;
+    overlaps = guard("overlapping_holds_share");
+    amend(other, [=](GuestState& next) { next.shares = overlaps; });
+  }
+  amend(holder, [=](GuestState& next) {
+    next.is_holding = false;
+    next.shares |= overlaps;
+  });
+  if (has_tickets()) ended_.push_back(holder.token.guest);
+  block_changes();
+}
+
+void Holds::let_go(const User& holder) {
+  for (User* each : users_.of_the_same_guest(holder)) each->let_go();
+  end(holder);
+}
+
+void Holds::note_unlock(const User& user) {
+  if (!holds(user) || has_a_lock(user)) return;
+  for (User* each : users_.of_the_same_guest(user)) each->forget_changes();
+}
+
+void Holds::note_leaving(User& user) {
+  if (!holds(user)) return;
+  std::vector<User*> others = users_.of_the_same_guest(user);
+  std::erase(others, &user);
+  const bool lives_on = user.is_stranded && guard("stranded_guest_enters_nothing");
+  if (lives_on || context_.closing || context_.session.is_fenced()) {
+    for (User* other : others) other->is_stranded |= lives_on;
+    return block_changes();
+  }
+  for (User* other : others) {
+    const bool takes_it_on = user.token.has_changed && !is_locking(user) &&
+                             other->token.is_open_for_writing && !other->is_suspended;
+    if (takes_it_on) hold_without_a_lock(*other);
+    if (other->needs_writer() || other->token.needs_writer()) return;
+  }
+  end(user);
+}
+
+void Holds::review() {
+  if (context_.closing) return;
+  for (const User& user : users_) {
+    if (!holds(user) || user.is_stranded) continue;
+    if (has_tickets() && user.token.guest.credential.kind == Credential::Kind::pair) {
+      reached("ticket_drawn_at_the_upgrade");
+      amend(user, [&](GuestState& next) { next.credential = own(new_ticket(), {}); });
+    }
+    if (!is_needed(user)) end(user);
+  }
+}
+
+void Holds::note_woken(const User& user, const LeaseRecord* lease) {
+  const GuestState& guest = user.token.guest;
+  // It was unlocked while its host was fenced, or as its daemon died.
+  if (guest.is_holding && !is_needed(user))
+    amend(user, [](GuestState& next) { next.is_holding = false; });
+  review();
+  const bool is_owed = lease && guest.has_held && !guest.is_holding &&
+                       guest.credential.kind == Credential::Kind::ticket &&
+                       guest.credential.ticket == lease->ticket;
+  if (!is_owed || !guard("restart_finishes_a_holds_end")) return;
+  ended_.push_back(guest);
+  block_changes();
+}
+
+void Holds::forget_ended(size_t count) {
+  ended_.erase(ended_.begin(), ended_.begin() + ptrdiff_t(count));
+}
+
+void Holds::show_a_holder(LeaseRecord& lease) const {
+  const User* const holder = find_holder_beside(nullptr);
+  const GuestState guest = holder ? holder->token.guest : GuestState{};
+  if (lease.ticket == guest.credential.ticket) return;
+  make_latest(lease, guest.credential.ticket);
+  if (lease.ticket != Ticket{}) lease.links = guest.links;
+}
+
+void Holds::record(LeaseRecord& lease, Tenure written_in) const {
+  for (const GuestState& guest : ended_) {
+    if (guard("ended_hold_is_entered"))
+      enter_ticket(lease, guest.credential.ticket, guest.shares, written_in);
+    if (guest.links == LinkHashes{}) continue;
+    lease.ticket = guest.credential.ticket;
+    lease.links = guest.links;
+  }
+  const bool is_of_no_use = lease.ticket == Ticket{} || (is_good(lease.ticket, lease, written_in) &&
+                                                         lease.links == LinkHashes{});
+  if (is_of_no_use && find_holder_beside(nullptr)) show_a_holder(lease);
+}
+
+void Holds::strike_for(const User& writer, LeaseRecord& lease, Tenure written_in) const {
+  const bool shares = holds(writer) && writer.token.guest.shares;
+  if (shares && lease.shared != 0) carry_list_forward(lease, written_in);
+  // A list from an earlier tenure needs no command: the root page will name this one.
+  if (lease.good_since >= lease.tenure && guard("change_empties_the_list")) {
+    if (!shares) lease.shared = 0;
+    strike_unshared_tickets(lease);
+  }
+  const bool is_left_over =
+      !find_holder(lease.ticket) && !is_good(lease.ticket, lease, lease.tenure);
+  if (is_left_over && guard("change_replaces_an_ended_ticket")) show_a_holder(lease);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,68 @@
+// The holds that this host's guests have of one file, and what its lease must say of them. No I/O:
+// LeaseHolder and HoldKeeper write what this decides.
+//
+// Invariants:
+// - A hold ends when no handle of its guest needs the writer lease. Its token says so before its
+//   ticket is entered.
+// - A user's changes skip HoldKeeper::clear_the_way() only while User::is_clear, which ends
+//   whenever a ticket may become good.
+#pragma once
+
+#include <vector>
+
+#include "image/users.h"
+#include "lease/context.h"
+
+namespace atsfs {
+
+class Holds {
+ public:
+  // `recall` takes back what the workers have been lent.
+  Holds(LeaseContext& context, Users& users, std::function<void()> recall)
+      : context_(context), users_(users), recall_(std::move(recall)) {}
+
+  // In all the handles of its guest.
+  void amend(const User& user, const std::function<void(GuestState&)>& change);
+  void draw(const User& user);  // unless it has
+  void block_changes();
+  bool has_a_lock(const User& user) const;
+
+  // Of those that are awake.
+  const User* find_holder(Ticket ticket) const;
+  const User* find_holder_beside(const User* user) const;
+  // To let go would hit only the hold that the lease shows.
+  bool may_let_go() const;
+
+  void begin(User& user, const Finding& disk, Tenure tenure);
+  void take_drawn_ticket(const User& user, Tenure tenure);
+  void let_go(const User& holder);
+  void note_unlock(const User& user);
+  void note_leaving(User& user);
+  // `lease` is null unless this host writes the file.
+  void note_woken(const User& user, const LeaseRecord* lease);
+  // Ends the holds that nobody needs, and gives a ticket to those from before Feature::tickets.
+  void review();
+
+  // Those that have ended in order, and are not known to be in the lease.
+  size_t ended() const { return ended_.size(); }
+  void forget_ended(size_t count);
+  // Enters those, and shows a running guest's ticket in place of one that nobody can use.
+  void record(LeaseRecord& lease, Tenure written_in) const;
+  // For a lease that record() has seen. `writer` is about to change the file's content.
+  void strike_for(const User& writer, LeaseRecord& lease, Tenure written_in) const;
+
+ private:
+  bool has_tickets() const { return context_.session.has(Feature::tickets); }
+  Ticket new_ticket() const;
+  Credential own(Ticket ticket, Tenure tenure) const;
+  bool is_needed(const User& holder) const;
+  void end(const User& holder);
+  void show_a_holder(LeaseRecord& lease) const;
+
+  LeaseContext& context_;
+  Users& users_;
+  const std::function<void()> recall_;
+  std::vector<GuestState> ended_;
+};
+
+}  // namespace atsfs

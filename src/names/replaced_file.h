@@ -1,0 +1,12 @@
+// A rename onto a file's name commits before that file's inode says that it has none. Only the
+// renamer's lease keeps writers out meanwhile, so whoever follows a renamer that died looks first.
+#pragma once
+
+#include "names/directories.h"
+
+namespace atsfs {
+
+// Afterwards the file's inode is unlinked if another file has its name.
+Task<Status> settle_name_of(HostSession& session, Directories& directories, FileId file);
+
+}  // namespace atsfs
