@@ -12,8 +12,6 @@
 #include "daemon/resume.h"
 #include "device/kernel/kernel_path.h"
 #include "machine/mount_table.h"
-#include "machine/process.h"
-#include "machine/programs.h"
 #include "machine/stopped_guests.h"
 #include "volume/attach.h"
 
@@ -179,10 +177,10 @@ Task<Status> Daemon::start() {
   }
   mount_pins_.note_mounted(options_.mountpoint);
   saved_state_.end_restoring();
-  watching_caps_.spawn(cap_watch_.run());
+  watching_.spawn(cap_watch_.run());
+  watching_.spawn(link_watch_.run());
   keep_trying([this] { return open_control_socket(); });
-  trying_.spawn(find_forgotten_guests());
-  trying_.spawn(watch_stopped_guests());
+  trying_.spawn(watch_guests());
   co_return ok();
 }
 
@@ -208,89 +206,23 @@ Task<> Daemon::try_until_done(std::function<Status()> attempt) {
   }
 }
 
-Task<> Daemon::find_forgotten_guests() {
-  std::vector<Process> found;
-  for (const Process process : saved_state_.census()) {
-    if (stopping_) co_return;
-    if (!is_alive(process)) continue;
-    const bool is_suspect = co_await may_be_a_guest(loop_, process);
-    if (is_suspect) found.push_back(process);
-  }
-  if (!found.empty()) {
-    std::string ids;
-    for (const Process process : found) ids += fmt::format(" {}", process.id);
-    spdlog::warn(
-        "the run directory was lost or put back, so this host counts as having stopped guests "
-        "until these processes have ended:{}",
-        ids);
-  }
-  unaccounted_ = std::move(found);
-}
-
-bool Daemon::may_have_forgotten_a_guest() {
-  if (!unaccounted_) return !saved_state_.census().empty();
-  std::erase_if(*unaccounted_, std::not_fn(is_alive));
-  return !unaccounted_->empty();
-}
-
-std::vector<Token> Daemon::idle_guests() {
-  std::vector<Token> idle;
-  if (!guard("left_over_guest_is_listed")) return idle;
-  for (const auto& service : services_) service->list_idle_guests(idle);
-  return idle;
-}
-
-// To other hosts, and to this machine's other volumes. False if there is no more to say.
+// To this machine's other volumes. False if there are none.
 bool Daemon::announce_stopped_guests() {
-  std::vector<FileId> files;
   std::set<Process> guests;
-  std::map<FileId, GuestsHold> stalest;
   for (const StoppedDisk& disk : stopped_disks()) {
-    if (!disk.is_guests) continue;
-    files.push_back(disk.file);
-    guests.insert(disk.process);
-    if (!disk.hold) continue;
-    // One that knows nothing of this history knows of no hold.
-    const bool has_gone_back =
-        disk.hold->lineage && volume()->may_have_gone_back(*disk.hold->lineage);
-    const GuestsHold its_own = has_gone_back ? GuestsHold{} : *disk.hold;
-    GuestsHold& hold = stalest.try_emplace(disk.file, its_own).first->second;
-    hold = std::min(hold, its_own);
+    if (disk.is_guests) guests.insert(disk.process);
   }
   if (mount_) list_stopped_guests(*mount_, guests);
-  std::vector<Token> idle = idle_guests();
-  for (const Token& token : idle) {
-    if (!volume()->is_left_over(token)) continue;
-    files.push_back(token.file);
-    const auto [listed, is_new] = stalest.try_emplace(token.file, GuestsHold{left_over});
-    if (!is_new && listed->second.known != left_over && !listed->second.is_writer)
-      listed->second = {};  // see strand_guest()
-  }
-  std::erase_if(volume()->stranded_guests(), [this](const Token& token) {
-    // A socket's guest, whose program is unknown, may be served through another of its devices.
-    return !is_alive(token.process) ||
-           (token.program != Program::unknown && is_exported_to(token.process));
-  });
-  for (const Token& token : volume()->stranded_guests()) files.push_back(token.file);
-  const bool is_announced =
-      !may_have_forgotten_a_guest() && volume()->announce_stopped_guests(files);
-  volume()->tend_stranded_guests(std::move(stalest), std::move(idle));
-  return !is_announced || !files.empty();
+  return !guests.empty();
 }
 
 // A guest that has lost a lease is stopped before the next life begins, so a life that has found
-// none need not look again, until it strands one itself or one is left over.
-Task<> Daemon::watch_stopped_guests() {
+// none need not look again.
+Task<> Daemon::watch_guests() {
   for (Incarnation without_any; !stopping_;) {
     vouchers_.age(*volume());
     const Incarnation life = volume()->incarnation();
-    std::vector<Token> idle = idle_guests();
-    if (life == without_any && volume()->stranded_guests().empty() &&
-        std::ranges::none_of(idle, std::bind_front(&Volume::is_left_over, volume()))) {
-      volume()->tend_stranded_guests({}, std::move(idle));
-    } else {
-      without_any = announce_stopped_guests() ? Incarnation{} : life;
-    }
+    if (life != without_any && !announce_stopped_guests()) without_any = life;
     co_await stop_requested_.wait_for(gap_between_attempts);
   }
 }
@@ -321,7 +253,8 @@ Task<Status> Daemon::shut_down() {
   co_await control_.stop();
   while (started_services_ > 0) co_await services_[--started_services_]->stop();
   cap_watch_.stop();
-  (void)co_await watching_caps_.join();
+  link_watch_.stop();
+  (void)co_await watching_.join();
   Status left = co_await rejoiner_.leave();
   loop_.cancel(deadline);
   co_return left;

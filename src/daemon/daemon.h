@@ -61,6 +61,7 @@ class Daemon final : public Host {
   Activity& activity() override { return activity_; }
   CapWatch& cap_watch() override { return cap_watch_; }
   LeftVouchers& vouchers() override { return vouchers_; }
+  LinkWatch& link_watch() override { return link_watch_; }
   MountPins& mount_pins() override { return mount_pins_; }
   std::shared_ptr<ByteLocks> locks(FileId file) override;
   bool is_exported_to(Process process) override;
@@ -75,11 +76,8 @@ class Daemon final : public Host {
   Task<Status> start();
   Status open_control_socket();
   Task<> try_until_done(std::function<Status()> attempt);
-  Task<> find_forgotten_guests();
-  bool may_have_forgotten_a_guest();
-  std::vector<Token> idle_guests();
   bool announce_stopped_guests();
-  Task<> watch_stopped_guests();
+  Task<> watch_guests();
   Task<Status> stay_joined();
   Task<Status> shut_down();
 
@@ -89,16 +87,16 @@ class Daemon final : public Host {
   Rejoiner rejoiner_;
   Activity activity_;
   CapWatch cap_watch_{*this, loop_};
-  TaskGroup watching_caps_{loop_}, trying_{loop_};
+  TaskGroup watching_{loop_}, trying_{loop_};
   MountPins mount_pins_;
   SavedState& saved_state_;
   LeftVouchers vouchers_{saved_state_.records(RecordKind::vouchers)};
+  LinkWatch link_watch_{*this, loop_, saved_state_.records(RecordKind::links)};
   std::map<FileId, std::weak_ptr<ByteLocks>> locks_;
   ControlServer control_;
   std::vector<std::unique_ptr<Service>> services_;
   size_t started_services_ = 0;
-  std::optional<MountEntry> mount_;                  // once the control socket is open
-  std::optional<std::vector<Process>> unaccounted_;  // the QEMUs of SavedState::census()
+  std::optional<MountEntry> mount_;  // once the control socket is open
   asio::signal_set signals_;
   int signals_seen_ = 0;
   bool stopping_ = false;

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "base/hooks.h"
 #include "fuse/changes.h"
+#include "fuse/guest_tickets.h"
 #include "fuse/request.h"
 
 namespace atsfs::fuse {
@@ -29,61 +29,14 @@ void forget_opens(Request request) {
   }
 }
 
-// Else a seek may be that of a second open.
-bool is_alone_in_its_process(const Opening& opening) {
-  return std::ranges::none_of(opening.file.openings, [&](const Opening& other) {
-    return &other != &opening && !other.closing && !other.marks.flushed &&
-           other.handle->token().process == opening.handle->token().process;
-  });
-}
-
-// QEMU seeks to the end of an image as it opens it, after it has resized it, and as it takes it up
-// after a switchover. With no locks, that is the only sign of a source whose migration has failed.
-bool shows_a_guest_running_on(Opening& seeking) {
-  const Token& token = seeking.handle->token();
-  if (!runs_a_guest(seeking.program()) || seeking.marks.has_truncated) return false;
-  const bool has_locks =
-      token.has_run || seeking.file.locks->holds_exactly(seeking.id(), qemu_reads);
-  const bool is_one_more = !has_locks && is_alone_in_its_process(seeking) &&
-                           seeking.handle->count_seek() && guard("seeks_are_counted");
-  // A reader has no part in the writer's migrations.
-  const bool may_write = token.has_changed || (is_one_more && token.was_open_for_writing);
-  return token.access == Access::none && may_write && guard("seek_shows_a_source_running_on");
-}
-
-// It cannot be migrated again until it has been continued, which this fails. So does a lock.
-Task<Status> refuse_old_source(Opening& seeking) {
-  const bool has_locks = seeking.file.locks->holds_exactly(seeking.id(), qemu_reads);
-  if (!runs_a_guest(seeking.program()) || has_locks || !guard("old_source_is_refused_its_seek"))
-    co_return ok();
-  co_return co_await seeking.handle->check_may_go_on();
-}
-
-bool judge_seek_once(Request request, Opening& seeking) {
-  using enum RequestNote::Seek;
-  if (request.note.seek == unjudged) {
-    const bool runs_on = shows_a_guest_running_on(seeking);
-    store_in_order(request.note.seek, runs_on ? shows_running_on : ordinary);
-  }
-  if (std::exchange(seeking.marks.has_truncated, false)) request.filesystem.files.keep(seeking);
-  return request.note.seek == shows_running_on;
-}
-
 Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info info) {
   forget_opens(request);
-  if (info.fh) CO_TRY(co_await request.check_seeker(request.opening(info.fh)));
-  if (info.fh) CO_TRY(co_await refuse_old_source(request.opening(info.fh)));
-  const bool runs_on = info.fh && judge_seek_once(request, request.opening(info.fh));
+  if (info.fh) {
+    CO_TRY(co_await request.assign_to_seeker(request.opening(info.fh)));
+    CO_TRY(co_await note_guests_seek(request, request.opening(info.fh)));
+  }
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
-  if (runs_on) {
-    Handle& handle = *request.opening(info.fh).handle;
-    const Status noted = co_await volume->note_running_on(handle);
-    handle.note_cancellation(!noted);
-    // The source of a migration within this host has only now let go.
-    if (handle.token().has_let_go) CO_TRY(co_await refuse_old_source(request.opening(info.fh)));
-    co_await request.filesystem.size_refresher.wait_for_notice(inode);
-  }
   CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
   // Only lseek names its descriptor here.
   if (info.fh) {
@@ -206,11 +159,6 @@ Task<Status> get_xattr(Request request, fuse_ino_t, std::string name, size_t roo
   if (name == local_writers_xattr) {
     const LocalWriters writers = request.filesystem.files.writers_of(request.file());
     co_return reply_xattr_bytes(request, {char(writers)}, room);
-  }
-  if (name == lost_guests_xattr) {
-    auto volume = co_await request.volume();
-    CO_ASSIGN(const std::string host, co_await volume->host_of_lost_guest(request.file()));
-    co_return reply_xattr_bytes(request, host, room);
   }
   if (!is_storable(name)) co_return request.reply_errno(ENODATA);
   auto volume = co_await request.volume();

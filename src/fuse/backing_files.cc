@@ -8,22 +8,13 @@
 namespace atsfs::fuse {
 namespace {
 
-std::vector<Opening*> openings_of_its_process(const Opening& opening) {
-  std::vector<Opening*> found;
-  for (Opening& other : opening.file.openings) {
-    if (!other.closing && other.handle->token().process == opening.handle->token().process)
-      found.push_back(&other);
-  }
-  return found;
-}
-
 // QEMU also opens its own disk to read: before it wants to write, while it waits for a migration,
 // and after one. A target can tell its source's backing file by the source's lease, and its own
 // disk, which a backup may be reading, by its name.
 bool may_be_a_backing_file(const Opening& opening) {
   const Handle& handle = *opening.handle;
   const bool is_like_the_last = std::ranges::all_of(
-      openings_of_its_process(opening),
+      opening.of_its_process(),
       [&](const Opening* other) { return other == &opening || other->is_locked_for_its_guest(); });
   return is_like_the_last && !handle.is_held_for(Access::exclusive) &&
          (opening.program() == Program::guest ||
@@ -48,7 +39,7 @@ Task<Status> forbid_writers(Opening& opening, std::function<bool(const Opening&)
 }
 
 bool is_the_only_one_of_its_process(const Opening& opening) {
-  return openings_of_its_process(opening).size() == 1;
+  return opening.of_its_process().size() == 1;
 }
 
 // For a guest that is about to write another file. The only lease that it may meet is its own,
@@ -69,7 +60,7 @@ bool is_an_unlocked_backing_file(const OpenFiles& files, const Opening& opening)
 
 Task<Status> unlock_for_guest(Opening& opening) {
   std::vector<LockOwner> stand_ins;
-  for (const Opening* other : openings_of_its_process(opening)) {
+  for (const Opening* other : opening.of_its_process()) {
     if (other->is_locked_for_its_guest()) stand_ins.push_back(other->stand_in());
   }
   for (LockOwner owner : stand_ins) CO_TRY(co_await unlock(opening, owner, qemu_forbids_writers));

@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "fuse/changes.h"
+#include "fuse/guest_tickets.h"
 #include "image/image.h"
 
 namespace atsfs::fuse {
@@ -152,6 +153,8 @@ class MountRequest final : public FrontEnd {
     if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);
     if (status) co_await pass_on_write(filesystem_, opening, request_.offset + request_.bytes);
     if (status && request_.is_synchronous()) status = co_await opening.handle->sync();
+    if (failed_with(status, Code::busy) || failed_with(status, Code::superseded))
+      co_await explain_missing_ticket(filesystem_, opening);
     if (!status) note_failed_write(filesystem_, opening);
     co_return status;
   }

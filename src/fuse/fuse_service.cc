@@ -100,8 +100,8 @@ class FuseService final : public Service {
   }
 
   void note_fence() override { filesystem_->files.note_fence(); }
-  void list_idle_guests(std::vector<Token>& idle) override {
-    filesystem_->files.list_idle_guests(idle);
+  void list_guests_handles(FileId file, std::vector<Handle*>& handles) override {
+    filesystem_->files.list_guests_handles(file, handles);
   }
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
     filesystem_->files.list_stopped_disks(

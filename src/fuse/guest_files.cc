@@ -13,23 +13,6 @@ std::string name_of(Process guest, FileId file) {
   return fmt::format("{}-{}-{}", guest.id, guest.birth, file.inode_number());
 }
 
-std::string text_of(const GuestsHold& hold) {
-  const std::string text = fmt::format("{} {:d}", hold.known.value, hold.is_writer);
-  if (!hold.lineage) return text;
-  return fmt::format("{} {} {} {}", text, hold.own.value, hold.lineage->history,
-                     hold.lineage->breaks);
-}
-
-// An older daemon writes and reads only the first two.
-std::optional<GuestsHold> parse_hold(const std::string& record) {
-  std::istringstream text(record);
-  GuestsHold hold;
-  if (!(text >> hold.known.value >> hold.is_writer)) return std::nullopt;
-  if (Lineage lineage; text >> hold.own.value >> lineage.history >> lineage.breaks)
-    hold.lineage = lineage;
-  return hold;
-}
-
 }  // namespace
 
 GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
@@ -39,9 +22,7 @@ GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
     uint64_t inode = 0;
     char dash = 0;
     if (name >> guest.id >> dash >> guest.birth >> dash >> inode) {
-      const FileId file = FileId::from_inode_number(inode);
-      files_[guest].insert(file);
-      if (const auto hold = parse_hold(records_.load(record))) holds_[{guest, file}] = *hold;
+      files_[guest].insert(FileId::from_inode_number(inode));
     }
   }
   forget_ended_guests(files_.size());
@@ -74,27 +55,11 @@ Status GuestFiles::add(Process guest, FileId file, uint32_t user, OpeningId open
   files.insert(file);
   origins_[{guest, file}] = {user, opening};
   ++entries_by_user_[user];
-  save(guest, file, "");
-  return ok();
-}
-
-void GuestFiles::save(Process guest, FileId file, std::string_view text) {
-  if (const Status saved = records_.save(name_of(guest, file), text); !saved) {
+  if (const Status saved = records_.save(name_of(guest, file), ""); !saved) {
     spdlog::error("the next daemon will not know process {} for a guest: {}", guest.id,
                   saved.error().message);
   }
-}
-
-void GuestFiles::note_hold(Process guest, FileId file, std::optional<GuestsHold> hold) {
-  if (!has(guest, file) || hold == hold_on(guest, file)) return;
-  holds_.erase({guest, file});
-  if (hold) holds_[{guest, file}] = *hold;
-  save(guest, file, hold ? text_of(*hold) : "");
-}
-
-std::optional<GuestsHold> GuestFiles::hold_on(Process guest, FileId file) const {
-  const auto found = holds_.find({guest, file});
-  return found == holds_.end() ? std::nullopt : std::optional(found->second);
+  return ok();
 }
 
 std::optional<OpeningId> GuestFiles::opening_of(Process guest, FileId file) const {
@@ -104,7 +69,6 @@ std::optional<OpeningId> GuestFiles::opening_of(Process guest, FileId file) cons
 
 void GuestFiles::erase(Process guest, FileId file) {
   records_.erase(name_of(guest, file));
-  holds_.erase({guest, file});
   const auto origin = origins_.extract({guest, file});
   if (origin && --entries_by_user_.at(origin.mapped().user) == 0)
     entries_by_user_.erase(origin.mapped().user);

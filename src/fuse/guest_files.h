@@ -3,13 +3,13 @@
 // since.
 //
 // Each entry is the name of a saved record, so it outlasts the daemon, the keeper and the mount. It
-// ends with its process. The record has the guest's hold, or is empty.
+// ends with its process.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "lease/guests_hold.h"
+#include "lease/token.h"
 #include "locks/byte_locks.h"
 #include "restart/record_files.h"
 
@@ -29,8 +29,6 @@ class GuestFiles {
   Status add(Process guest, FileId file, uint32_t user, OpeningId opening);
   // The latest that add() was given, which may have passed to another process or been closed.
   std::optional<OpeningId> opening_of(Process guest, FileId file) const;
-  void note_hold(Process guest, FileId file, std::optional<GuestsHold> hold);  // if it has that
-  std::optional<GuestsHold> hold_on(Process guest, FileId file) const;
   void remove(Process guest, FileId file);
   const std::map<Process, std::set<FileId>>& of_living_guests();
   // Looks at the next few in turn. Call it often: see is_alive().
@@ -42,13 +40,11 @@ class GuestFiles {
     OpeningId opening;
   };
 
-  void save(Process guest, FileId file, std::string_view text);
   void erase(Process guest, FileId file);
 
   const RecordFiles records_;
   std::map<Process, std::set<FileId>> files_;
   std::map<std::pair<Process, FileId>, Origin> origins_;  // of the entries that this daemon made
-  std::map<std::pair<Process, FileId>, GuestsHold> holds_;
   std::map<uint32_t, size_t> entries_by_user_;
   Process last_looked_at_;
 };

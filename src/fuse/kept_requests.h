@@ -39,7 +39,7 @@ struct RequestNote {
   uint64_t lineage;             // one more than the breaks that it had when the request began, or 0
   bool is_admitted;             // of a write: see admitted_writes.h
   bool has_truncated;           // which comes before any commit
-  Seek seek;                    // to the end, which must be counted once
+  Seek seek;                    // to the end, which must be judged once
   ConnectionNumber connection;  // on which it came
   CommitNote commit;            // of a change that must not be made twice
 };

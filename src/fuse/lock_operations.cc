@@ -7,9 +7,11 @@
 #include "base/hooks.h"
 #include "fuse/backing_files.h"
 #include "fuse/changes.h"
+#include "fuse/guest_tickets.h"
 #include "fuse/lock_table.h"
 #include "fuse/qemu_locks.h"
 #include "fuse/request.h"
+#include "image/tickets.h"
 #include "machine/process.h"
 
 namespace atsfs::fuse {
@@ -64,6 +66,7 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
     answer.l_pid = local->process;
   } else if (is_qemus_byte(wanted.range)) {
     if (!is_excused(request, opening)) CO_TRY(co_await opening.handle->vouch());
+    CO_TRY(co_await end_unlocked_hold(opening));
   } else {
     UserQuota& quota = request.filesystem.files.quota();
     if (quota.is_used_up(wanted.user, Kind::lock)) co_return request.reply_errno(ENOLCK);
@@ -89,6 +92,10 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   OpenFile& file = opening.file;
   bool stray = (lock.range == qemu_writes || lock.range == qemu_forbids_writers) &&
                !file.locks->holds_exactly(opening.id(), lock.range);
+  Host& host = request.filesystem.host;
+  Instant link_is_seen{};
+  if (lock.range == qemu_writes)
+    link_is_seen = co_await host.link_watch().note_stop(*opening.handle);
   CO_TRY(co_await unlock(opening, lock.owner, lock.range));
   const bool must_hear =
       opening.handle->takes_turns() || (is_qemus_byte(lock.range) && !is_excused(request, opening));
@@ -101,6 +108,9 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
     co_await wait_for_closed_openings(request.filesystem.host.loop(), file);
   }
   if (lock.range == qemu_writes) opening.handle->hand_over();
+  // The connection stays open for as long as QEMU waits for this answer.
+  if (link_is_seen > host.loop().now() && tickets::may_have_an_untold_target(*opening.handle))
+    co_await host.loop().sleep(link_is_seen - host.loop().now());
   co_return request.reply_done();
 }
 
@@ -121,6 +131,7 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
     Status leased = co_await take_lease(filesystem, opening, lock, waiter);
     if (failed_with(leased, Code::busy) || failed_with(leased, Code::superseded)) {
       filesystem.failures.report(leased.error(), opening.handle->id());
+      co_await explain_missing_ticket(filesystem, opening);
       co_return false;
     }
     CO_TRY(leased);

@@ -34,6 +34,15 @@ std::shared_ptr<FileLocks> Opening::cluster_locks() const {
 
 bool Opening::is_locked_for_its_guest() const { return file.locks->holds_any(stand_in()); }
 
+std::vector<Opening*> Opening::of_its_process() const {
+  std::vector<Opening*> found;
+  for (Opening& other : file.openings) {
+    if (!other.closing && other.handle->token().process == handle->token().process)
+      found.push_back(&other);
+  }
+  return found;
+}
+
 bool Opening::may_be_resumed() const {
   return handle->is_suspended() && !handle->user().has_lost_its_file && !marks.is_given_up;
 }
@@ -74,6 +83,8 @@ Task<> OpenFiles::carry_on() {
       opening.changes = opening.has_looked_beneath = saved.first.has_changed;
       const bool has_lost_locks = file.lock_holders.contains(number) && !volume->adopted(id).locks;
       if (has_lost_locks) opening.handle->note_fence();
+      if (saved.first.guest.credential.is_a_guests())
+        host_.link_watch().add(*opening.handle, opening.marks.user);
       openings.push_back(&opening);
     }
     if (!volume->adopted(id).locks) file.locks->pass_to({});
@@ -169,19 +180,6 @@ void OpenFiles::keep(Opening& opening) {
   kept_.put(Shelf::openings, opening.id().value,
             SavedOpening{save(opening.handle->token()), opening.marks});
   update_shared(opening, opening.shared);
-  if (!opening.handle->is_suspended()) keep_hold(opening.file, opening.handle->token());
-}
-
-void OpenFiles::keep_hold(const OpenFile& file, const Token& guests, const Opening* except) {
-  if (!guest_files_.has(guests.process, guests.file)) return;
-  std::optional<GuestsHold> latest;
-  for (const Opening& opening : file.openings) {
-    if (&opening == except || opening.closing) continue;
-    const Token& token = opening.handle->token();
-    if (token.process != guests.process) continue;
-    latest = std::max(latest, hold_of(token, opening.handle->own_tenure()));
-  }
-  guest_files_.note_hold(guests.process, guests.file, latest);
 }
 
 void OpenFiles::note_seek(Opening& opening, uint64_t end) {
@@ -228,7 +226,6 @@ Task<Status> OpenFiles::close(Opening& opening) {
   if (is_guests(opening) && !is_stopped && !find_latest(process, handle.id(), &opening)) {
     guest_files_.remove(process, handle.id());
   }
-  if (!is_stopped) keep_hold(opening.file, handle.token(), &opening);
   return drop(opening);
 }
 
@@ -256,6 +253,7 @@ Task<Status> OpenFiles::drop(Opening& opening) {
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     (void)co_await locks->settle();  // it is tried again, and nobody is left to tell
   }
+  co_await host_.link_watch().remove(*opening.handle);
   Status status = co_await opening.handle->close();
 
   file.charges.remove(opening.marks.user, UserQuota::Kind::opening);
@@ -387,11 +385,9 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
         if (!has_lost(guest, disk)) return ok();
         return fail(Code::superseded, "{}", lost_disk);
       };
-      const Tenure own = guest_files_.hold_on(token.process, id).value_or(GuestsHold{}).own;
       disks.push_back({.process = token.process,
                        .file = id,
                        .is_guests = is_guests(opening),
-                       .hold = hold_of(token, own),
                        .attach = attach,
                        .lock_again = [&opening] { return lock_again(opening); },
                        .check_kept = check_kept,
@@ -405,29 +401,17 @@ void OpenFiles::list_stopped_disks(std::vector<StoppedDisk>& disks,
   for (const auto& [guest, files] : guest_files_.of_living_guests()) {
     for (FileId file : files) {
       if (!has_lost(guest, file)) continue;
-      disks.push_back({.process = guest,
-                       .file = file,
-                       .is_suspended = false,
-                       .hold = guest_files_.hold_on(guest, file),
-                       .attach = refuse});
+      disks.push_back({.process = guest, .file = file, .is_suspended = false, .attach = refuse});
     }
   }
 }
 
-// A source that has handed over or let go must first be continued, and is judged then. So is a
-// QEMU with locks, as it takes up its disk.
-void OpenFiles::list_idle_guests(std::vector<Token>& idle) const {
-  for (const auto& [id, file] : files_) {
-    for (const Opening& opening : file.openings) {
-      if (opening.closing || file.locks->holds_exactly(opening.id(), qemu_reads)) continue;
-      const Token& token = opening.handle->token();
-      // A stopped guest is listed by its hold, in which a target's source may yet write on.
-      if (opening.handle->is_suspended() && !token.may_be_a_target()) continue;
-      if (runs_a_guest(token.program) && opening.handle->user().reads_only_its_own() &&
-          !token.needs_lease() && !token.has_handed_over && !token.has_let_go) {
-        idle.push_back(token);
-      }
-    }
+void OpenFiles::list_guests_handles(FileId file, std::vector<Handle*>& handles) {
+  const auto found = files_.find(file);
+  if (found == files_.end()) return;
+  for (Opening& opening : found->second.openings) {
+    if (!opening.closing && opening.handle->token().guest.credential.is_a_guests())
+      handles.push_back(opening.handle.get());
   }
 }
 

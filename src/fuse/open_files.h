@@ -37,6 +37,7 @@ struct Marks {
   bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
   bool is_given_up = false;     // no resume is to be waited for
   bool has_truncated = false;   // since its last seek to the end
+  bool is_yet_to_seek = false;  // as QEMU does after its first open of a file
   uint32_t user = 0;            // who opened it
   uint32_t opener = 0;  // the thread that has opened it to write, and may still be in that call
   // What its last seek to the end was told, until one of QEMU's locks has vouched for that.
@@ -56,7 +57,8 @@ struct Opening {
   bool closing = false;
   bool closes_a_lease = false;
   bool has_looked_beneath = false;  // see lock_backing_files()
-  bool was_empty = false;  // at its first change, so its guest may be formatting an overlay
+  bool was_empty = false;      // at its first change, so its guest may be formatting an overlay
+  Instant next_explanation{};  // see explain_missing_ticket()
   struct {
     uint64_t sure = 0, lags_begun = 0;
   } at_open{};             // its node's, if this daemon has seen that
@@ -65,6 +67,7 @@ struct Opening {
 
   Access access() const { return handle->token().access; }  // what its locks have obtained
   std::shared_ptr<FileLocks> cluster_locks() const;
+  std::vector<Opening*> of_its_process() const;  // of this file, but those that are closing
   bool may_be_resumed() const;
   Program program() const { return handle->token().program; }
   // Its whole sectors are never appends, and it passes no bad pointers. See changes.h.
@@ -156,7 +159,7 @@ class OpenFiles {
   Opening* find_latest(Process process, FileId file, const Opening* except = nullptr);
   LocalWriters writers_of(FileId file) const;
   std::vector<Opening*> openings_on(uint64_t node, FileId file);  // but those that are closing
-  void list_idle_guests(std::vector<Token>& idle) const;          // see Service
+  void list_guests_handles(FileId file, std::vector<Handle*>& handles);
   void wake_waiters();
   // Its requests are held no longer.
   void give_up_on(Opening& opening);
@@ -177,7 +180,6 @@ class OpenFiles {
   void update_shared(Opening& opening, SharedOpening shared);
   bool shares_a_live_opening(Process guest, FileId file);
   bool has_lost(Process guest, FileId file);
-  void keep_hold(const OpenFile& file, const Token& guests, const Opening* except = nullptr);
   void keep_locks(FileId file);
   Task<> wake(Opening& opening);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "fuse/guest_tickets.h"
 #include "fuse/lock_table.h"
 #include "image/image.h"
 
@@ -10,31 +11,6 @@ namespace atsfs::fuse {
 namespace {
 
 constexpr Duration longest_wait_for_release = 2s;
-
-// A migration's target opens the image while its source holds it. Only QEMU locks the byte for
-// reading too; other programs may wait their turn through any number of writers. If the image was
-// free, only its next holder can pass for the source.
-Migration migration_of(const Opening& opening) {
-  if (!opening.file.locks->holds_exactly(opening.id(), qemu_reads)) return {};
-  const Token& token = opening.handle->token();
-  const bool is_early = token.opened_during == Tenure{} && token.program == Program::incoming_guest;
-  return {.source = is_early ? token.opened_before : token.opened_during};
-}
-
-// A paused target on this host has only this lock. Its source would get it too, and keep it when
-// the rest of its `cont` fails, so that it would not be judged again after the target's writes.
-Status check_nobody_has_taken_over(const Opening& source) {
-  const Token& token = source.handle->token();
-  ByteLocks& locks = *source.file.locks;
-  if (!token.has_handed_over || !locks.holds_exactly(source.id(), qemu_reads)) return ok();
-  const bool has_another_writer = std::ranges::any_of(source.file.openings, [&](const Opening& it) {
-    return locks.holds_exactly(it.id(), qemu_writes) && it.handle->token().process != token.process;
-  });
-  // Otherwise that one shares the disk, and has had it all along.
-  const bool would_be_overtaken = source.handle->image().writers_tenure() > token.seen_at_hand_over;
-  if (!has_another_writer || !would_be_overtaken) return ok();
-  return fail(Code::busy, "another QEMU on this host has the image that this one gave up");
-}
 
 // QEMU seeks to the end, then locks, and takes all beyond that end for zeros. On a local filesystem
 // its lock fails at once beside a writer. Here it waits, while that writer goes on.
@@ -88,6 +64,12 @@ Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock
   if (is_kept_out_by_an_export) {
     co_return fail(Code::busy, "its exported guest waits for 'atsfs resume'; resume or end that");
   }
+  if (wanted == Access::exclusive && wanted > before) {
+    excuse_backing_file(host, opening);
+    // QEMU also copies its locks to each new descriptor.
+    if (std::ranges::count(opening.of_its_process(), Access::exclusive, &Opening::access) == 0)
+      co_await host.link_watch().note_start(*opening.handle);
+  }
   CO_TRY(co_await set_access(opening, wanted));
   Status allowed;
   if (opening.access() > before) {
@@ -95,13 +77,24 @@ Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock
     allowed = co_await locks->check_guest_is_welcome();
   }
   if (allowed && !waits) allowed = check_sought_end(opening);
-  if (allowed && lock.range == qemu_writes) allowed = check_nobody_has_taken_over(opening);
-  if (allowed && lock.range == qemu_writes) {
-    allowed = opening.handle->begin_run(migration_of(opening));
-  }
+  if (allowed && lock.range == qemu_writes) allowed = opening.handle->begin_run({});
   if (!allowed) CO_TRY(co_await give_up_unlocked_leases(opening.file));
   if (allowed && opening.access() != Access::none) filesystem.files.forget_seek(opening);
   co_return allowed;
+}
+
+Task<Status> end_unlocked_hold(Opening& opening) {
+  auto is_due = [&] {
+    const Token& token = opening.handle->token();
+    return token.guest.is_holding && !token.has_run && !token.has_written &&
+           !opening.handle->is_suspended() &&
+           opening.file.locks->holds_exactly(opening.id(), qemu_reads) &&
+           std::ranges::count(opening.of_its_process(), Access::exclusive, &Opening::access) == 0;
+  };
+  if (!is_due()) co_return ok();
+  auto permit = co_await opening.file.lock_changes.acquire();
+  if (!is_due()) co_return ok();
+  co_return co_await tickets::end_hold(*opening.handle);
 }
 
 // A QEMU that gives an image up may close the descriptor that holds its locks, and then unlock

@@ -16,6 +16,9 @@ Showing showing_of(const Filesystem& filesystem, const Opening& opening, const B
 // For a lock on one of QEMU's bytes. Code::busy or Code::superseded if it cannot have its lease.
 // Whoever has asked to wait for it knows that the file may change meanwhile.
 Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock& lock, bool waits);
+// QEMU tests for others' locks once it has taken its own. A hold that began at its open ends here
+// if those do not say that it writes.
+Task<Status> end_unlocked_hold(Opening& opening);
 // Before the answer to an unlock of a byte that its descriptor did not hold.
 Task<> wait_for_closed_openings(Runtime& runtime, OpenFile& file);
 

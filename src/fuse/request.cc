@@ -5,7 +5,9 @@
 
 #include "base/hooks.h"
 #include "fuse/backing_files.h"
+#include "fuse/guest_tickets.h"
 #include "guest/set_aside_image.h"
+#include "image/tickets.h"
 #include "machine/process.h"
 
 namespace atsfs::fuse {
@@ -71,19 +73,33 @@ Task<> answer_failure(Request request, Task<Status> operation, std::string name,
   if (!status) request.reply_error(status.error(), name);
 }
 
-// A QEMU may have any name, but not without its option.
-Task<bool> is_a_target(Request request, const Handle& handle, Program program) {
-  if (program != Program::other) co_return program == Program::incoming_guest;
-  if (!handle.has_stranded_guests()) co_return false;  // then it is no matter
-  co_return co_await request.filesystem.programs.says_it_is_incoming(pid_t(request.header.pid),
-                                                                     request.header.uid);
+// `program` is by its executable, and `as_a_guest` by its command line if it is taken for a guest.
+// Its other descriptors of the file pass on what it has shown.
+Task<Status> assign(Request request, Opening& opening, Process process, Program program,
+                    std::optional<Program> as_a_guest, bool is_guests_disk) {
+  Host& host = request.filesystem.host;
+  OpenFiles& files = request.filesystem.files;
+  Handle& handle = *opening.handle;
+  auto has_shown = [&](const Opening& any) {
+    return !any.closing && any.handle->token().process == process &&
+           any.handle->token().guest.credential.is_a_guests();
+  };
+  if (has_shown(opening)) co_return ok();
+  std::optional<Credential> credential;
+  if (as_a_guest && std::ranges::none_of(opening.file.openings, has_shown)) {
+    credential = co_await first_credential(host, opening.volume, process, handle.id(),
+                                           as_a_guest != Program::guest);
+    opening.marks.is_yet_to_seek = true;
+  }
+  CO_TRY(files.assign(opening, process, program, request.user(), is_guests_disk));
+  if (credential) tickets::show(handle, *credential);
+  if (has_shown(opening)) host.link_watch().add(handle, opening.marks.user);
+  co_return ok();
 }
 
-Status check_may_write(const Token& token) {
-  if (!token.may_only_read) return ok();
-  return fail(Code::superseded,
-              "this QEMU may have a guest that lost the image in a takeover. Once that has "
-              "ended, run 'atsfs handoff IMAGE --forget-lost-guests', and start it again");
+Task<Program> by_command_line(Request request, Process caller) {
+  return request.filesystem.programs.as_a_guest(caller, pid_t(request.header.pid),
+                                                request.header.uid);
 }
 
 }  // namespace
@@ -138,22 +154,16 @@ Task<Program> Request::identify_caller(int flags) const {
 // What a guest cannot read is its log, and no disk.
 Task<Status> Request::assign_to_caller(Opening& opening, Program program, int flags) const {
   const Process caller = process_of(pid_t(header.pid));
-  const bool is_incoming = co_await is_a_target(*this, *opening.handle, program);
-  const bool is_guests_disk = (flags & O_ACCMODE) != O_WRONLY &&
-                              (is_part_of_qemu(program) || is_incoming || is_qemu(caller) ||
-                               filesystem.host.is_exported_to(caller));
-  const bool is_reopened = filesystem.files.is_known_to(caller, opening.handle->id());
-  const bool may_be_a_target = is_incoming || (program == Program::unknown && is_guests_disk);
+  const bool is_guests_disk =
+      (flags & O_ACCMODE) != O_WRONLY &&
+      (is_part_of_qemu(program) || is_qemu(caller) || filesystem.host.is_exported_to(caller));
   const bool is_for_writing = (flags & O_ACCMODE) == O_RDWR;
-  // Before it becomes known, or the next daemon would take this very open for a reopening.
-  Status assigned;
-  if (may_be_a_target && !is_reopened) {
-    const bool is_held = opening.handle->is_held_for(Access::exclusive);
-    assigned = co_await opening.handle->check_source(is_for_writing, is_held);
-  }
-  if (assigned)
-    assigned = filesystem.files.assign(opening, caller, program, user(), is_guests_disk);
-  if (assigned && is_for_writing) assigned = check_may_write(opening.handle->token());
+  std::optional<Program> as_a_guest;
+  if (runs_a_guest(program)) as_a_guest = program;
+  if (program == Program::unknown && is_guests_disk)
+    as_a_guest = co_await by_command_line(*this, caller);
+  Status assigned = co_await assign(*this, opening, caller, program, as_a_guest, is_guests_disk);
+  if (assigned && is_for_writing) excuse_backing_file(filesystem.host, opening);
   if (assigned) assigned = co_await lock_for_guest(opening, is_for_writing);
   if (assigned && is_guests_disk)
     assigned = co_await filesystem.files.note_backing_files(opening, is_for_writing);
@@ -161,37 +171,30 @@ Task<Status> Request::assign_to_caller(Opening& opening, Program program, int fl
   co_return assigned;
 }
 
-// It may be under another name, or have been given the descriptor. A target that is refused stays
-// unknown, and so is checked again if it tries again.
+// It may be under another name, or have been given the descriptor.
 Task<Status> Request::assign_to_locker(Opening& opening, Process locker) const {
-  Handle& handle = *opening.handle;
+  const Token& token = opening.handle->token();
+  if (locker == token.process && token.guest.credential.is_a_guests()) co_return ok();
   Program program = opening.program();
-  if (locker != handle.token().process) program = co_await identify_caller(O_RDWR);
-  const bool is_for_writing = handle.token().is_open_for_writing;
-  const bool is_unchecked = (program == Program::other || program == Program::incoming_guest) &&
-                            !filesystem.files.is_known_to(locker, handle.id());
-  if (is_unchecked && !handle.is_suspended()) {
-    co_await filesystem.size_refresher.refresh(handle.id());  // and so the lease, since the open
-    const bool is_incoming = co_await is_a_target(*this, handle, program);
-    // A target locks only once its source has let go.
-    const bool was_held = handle.token().opened_during != Tenure{};
-    if (is_incoming) CO_TRY(co_await handle.check_source(is_for_writing, was_held));
-  }
-  CO_TRY(filesystem.files.assign(opening, locker, program, user(), true));
-  co_return is_for_writing ? check_may_write(handle.token()) : ok();
+  if (locker != token.process) program = co_await identify_caller(O_RDWR);
+  std::optional<Program> as_a_guest;
+  if (runs_a_guest(program)) as_a_guest = program;
+  if (!is_part_of_qemu(program)) as_a_guest = co_await by_command_line(*this, locker);
+  co_return co_await assign(*this, opening, locker, program, as_a_guest, true);
 }
 
-// Its first write would be too late: a source has ended by then, and its host has been struck off.
-Task<Status> Request::check_seeker(Opening& opening) const {
-  Handle& handle = *opening.handle;
-  const bool may_be_a_target = handle.has_stranded_guests() &&
-                               handle.token().stage == Stage::fresh && !handle.is_suspended();
-  if (!may_be_a_target || filesystem.files.is_known_to(process_of(pid_t(header.pid)), handle.id()))
-    co_return ok();
-  const bool is_incoming = co_await is_a_target(*this, handle, Program::other);
-  if (!is_incoming) co_return ok();
-  co_return co_await handle.check_source(handle.token().is_open_for_writing,
-                                         handle.token().opened_during != Tenure{});
+// A QEMU may have any name, but it brings no memory without its option.
+Task<Status> Request::assign_to_seeker(Opening& opening) const {
+  const Token& token = opening.handle->token();
+  if (token.guest.credential.is_a_guests() || opening.handle->is_suspended()) co_return ok();
+  const Process seeker = process_of(pid_t(header.pid));
+  Program program = opening.program();
+  if (seeker != token.process) program = co_await identify_caller(O_RDWR);
+  Program as_a_guest = program;
+  if (program == Program::other) as_a_guest = co_await by_command_line(*this, seeker);
+  if (!runs_a_guest(program) && as_a_guest != Program::incoming_guest) co_return ok();
+  CO_TRY(co_await assign(*this, opening, seeker, program, as_a_guest, true));
+  co_return co_await note_guests_open(*this, opening);
 }
 
 Task<Result<bool>> Request::is_done(Volume& volume) const {
@@ -259,6 +262,10 @@ Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) 
     fuse_entry_out entry;
     fuse_open_out open;
   };
+  if (const Status noted = co_await note_guests_open(*this, opening); !noted) {
+    (void)co_await filesystem.files.close(opening);
+    co_return noted;
+  }
   fuse_open_out open{.fh = opening.id().value,
                      .open_flags = FOPEN_DIRECT_IO | parallel_direct_writes};
   fuse_entry_out entry{};

@@ -88,8 +88,8 @@ class Request {
   Task<Status> assign_to_caller(Opening& opening, Program program, int flags) const;
   // At a lock of QEMU's first byte, which may be the first sign of a guest.
   Task<Status> assign_to_locker(Opening& opening, Process locker) const;
-  // At a seek to the end, the only sign of a target that was given a descriptor and takes no locks.
-  Task<Status> check_seeker(Opening& opening) const;
+  // At a seek to the end, the only sign of a guest that was given a descriptor and takes no locks.
+  Task<Status> assign_to_seeker(Opening& opening) const;
   uint32_t user() const { return fuse_req_ctx(raw)->uid; }
   Caller caller() const;  // only until the answer
   // Whether an earlier daemon has made the change that this asks for. If not, it may be made now.
@@ -106,7 +106,8 @@ class Request {
   Status reply_entry(const Attributes& found) const;
   Status reply_node(uint64_t node, const Attributes& found) const;  // even if it is old
   Status reply_attributes(const Attributes& found) const;
-  // With the attributes of a file that was created. Closes the opening if the caller has gone.
+  // With the attributes of a file that was created. Closes the opening if the caller has gone, or
+  // is a guest that is refused.
   Task<Status> reply_opened(Opening& opening, const Attributes* created = nullptr) const;
 
   // `name` is for the log, if the request is about one.

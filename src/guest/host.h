@@ -9,6 +9,7 @@
 #include "guest/activity.h"
 #include "guest/cap_watch.h"
 #include "guest/left_vouchers.h"
+#include "guest/link_watch.h"
 #include "guest/worker_pool.h"
 #include "locks/byte_locks.h"
 #include "machine/control.h"
@@ -31,6 +32,7 @@ class Host {
   virtual Activity& activity() = 0;
   virtual CapWatch& cap_watch() = 0;
   virtual LeftVouchers& vouchers() = 0;
+  virtual LinkWatch& link_watch() = 0;
   virtual MountPins& mount_pins() = 0;
   // Front ends share a host's leases, so they keep each other off an image through these locks.
   // A file's locks last for as long as anyone holds the pointer.

@@ -60,24 +60,7 @@ Program program_of(const char* executable, const char* command_line) {
   return program == Program::guest ? guest_started_by(command_line) : program;
 }
 
-// QEMU's services, which run for as long as the machine does.
-bool is_a_helper(std::string_view name) {
-  return name == "qemu-ga" || (name.starts_with("qemu-") && name.ends_with("-helper"));
-}
-
 }  // namespace
-
-Task<bool> may_be_a_guest(Runtime& runtime, Process process) {
-  const std::function<int()> look = [executable = fmt::format("/proc/{}/exe", process.id),
-                                     has_the_name = is_qemu(process)]() -> int {
-    char bytes[PATH_MAX];
-    const ssize_t length = readlink(executable.c_str(), bytes, sizeof bytes);
-    if (length <= 0) return has_the_name;  // the kernel's, or hidden from us
-    const std::string_view path(bytes, length);
-    return program_at(path) == Program::guest || (has_the_name && !is_a_helper(name_in(path)));
-  };
-  co_return co_await ask_a_child(runtime, patience, look) != 0;
-}
 
 struct Programs::Look {
   const uid_t user;
@@ -107,8 +90,15 @@ Task<Program> Programs::identify(Process process, pid_t thread, uid_t user) {
   co_return program;
 }
 
-Task<bool> Programs::says_it_is_incoming(pid_t thread, uid_t user) {
-  co_return co_await look_at(thread, user, Evidence::command_line_alone) == Program::incoming_guest;
+Task<Program> Programs::as_a_guest(Process process, pid_t thread, uid_t user) {
+  if (process.id == 0) co_return Program::unknown;
+  const std::string name = name_of(process);
+  if (const auto known = booting_.find(process); known != booting_.end() && known->second == name)
+    co_return Program::guest;
+  const Program program = co_await look_at(thread, user, Evidence::command_line_alone);
+  if (booting_.size() == max_others) booting_.clear();
+  if (program == Program::guest && !is_qemu(process)) booting_[process] = name;
+  co_return program;
 }
 
 Task<Program> Programs::look_at(pid_t thread, uid_t user, Evidence evidence) {

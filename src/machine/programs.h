@@ -13,17 +13,15 @@
 
 namespace atsfs {
 
-// Of any process. True also if it withholds the answer.
-Task<bool> may_be_a_guest(Runtime& runtime, Process process);
-
 class Programs {
  public:
   explicit Programs(Runtime& runtime) : runtime_(runtime) {}
 
   // `thread` is one of that process's, and must not exec or end meanwhile.
   Task<Program> identify(Process process, pid_t thread, uid_t user);
-  // Whether it has -incoming or -loadstate, whatever its executable. That is a sign, and no proof.
-  Task<bool> says_it_is_incoming(pid_t thread, uid_t user);
+  // By its command line alone, which is a sign and no proof: Program::incoming_guest if that has
+  // -incoming or -loadstate, Program::unknown if it cannot be read, and otherwise Program::guest.
+  Task<Program> as_a_guest(Process process, pid_t thread, uid_t user);
 
  private:
   struct Look;
@@ -37,6 +35,7 @@ class Programs {
   std::list<std::shared_ptr<Look>> looks_;  // that may not have ended
   // Those that are no part of QEMU, by the name that they had then. An exec changes that.
   std::map<Process, std::string> others_;
+  std::map<Process, std::string> booting_;  // likewise, those that bring no memory
 };
 
 }  // namespace atsfs

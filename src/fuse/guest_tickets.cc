@@ -1,0 +1,140 @@
+#include "fuse/guest_tickets.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "guest/plugged_disks.h"
+#include "image/tickets.h"
+
+namespace atsfs::fuse {
+namespace {
+
+constexpr Duration wait_for_a_link = 2s, gap_between_matches = 50ms;
+constexpr Duration gap_between_explanations = 1min;
+
+const GuestState& state_of(const Opening& opening) { return opening.handle->token().guest; }
+
+bool takes_locks(const Opening& opening) {
+  return opening.handle->token().has_run ||
+         std::ranges::any_of(opening.of_its_process(), [](const Opening* any) {
+           return any->file.locks->holds_exactly(any->id(), qemu_reads);
+         });
+}
+
+// With no locks, the next chance to refuse it is its first write, when its source may have ended.
+// Only a name shows that the file is one that it will write.
+Task<Status> await_ticket(Request request, Opening& opening) {
+  Handle& handle = *opening.handle;
+  EventLoop& loop = request.filesystem.host.loop();
+  for (const Instant deadline = loop.now() + wait_for_a_link;;) {
+    const Result<bool> has_one = co_await tickets::match_links(handle);
+    if (has_one.value_or(true) || !handle.is_being_handed_here()) co_return ok();
+    if (loop.now() >= deadline) break;
+    co_await loop.sleep(gap_between_matches);
+  }
+  co_await explain_missing_ticket(request.filesystem, opening);
+  co_return fail(Code::superseded, "this QEMU's guest comes from elsewhere, and has no ticket");
+}
+
+// A QEMU with no locks takes up a disk that it may write. An error of the array's must not keep it
+// from running, so its next change makes up for that.
+Task<Status> take_up(Request request, Opening& opening) {
+  co_await request.filesystem.host.link_watch().note_start(*opening.handle);
+  const GuestState& guest = state_of(opening);
+  if (guest.credential.is_missing()) co_return co_await await_ticket(request, opening);
+  if (guest.is_holding) {
+    if (guard("seek_shows_a_source_running_on")) co_await tickets::go_on(*opening.handle);
+  } else if (guest.has_held || !guest.credential.names_a_hold()) {
+    const Status begun = co_await tickets::begin_hold(*opening.handle);
+    if (failed_with(begun, Code::superseded)) co_return begun;
+  }
+  co_return ok();
+}
+
+// A daemon that dies must leave the next the same answer.
+bool is_a_routine_seek(Request request, Opening& opening) {
+  using enum RequestNote::Seek;
+  Marks& marks = opening.marks;
+  const bool is_expected = marks.has_truncated || marks.is_yet_to_seek;
+  if (request.note.seek == unjudged)
+    store_in_order(request.note.seek, is_expected ? ordinary : shows_running_on);
+  marks.has_truncated = marks.is_yet_to_seek = false;
+  if (is_expected) request.filesystem.files.keep(opening);
+  return request.note.seek == ordinary;
+}
+
+}  // namespace
+
+// All processes that are hidden from us count as one, so none of them may take a voucher.
+Task<Credential> first_credential(Host& host, std::shared_ptr<Volume> volume, Process guest,
+                                  FileId file, bool brings_memory) {
+  if (guest.id == 0 || host.link_watch().has_arrived(guest)) co_return Credential::needless();
+  const bool is_new_to_it = co_await is_plugged_in(*volume, guest, file);
+  if (is_new_to_it) co_return Credential::needless();
+  // One that boots uses it up, for that word was not given about any later QEMU.
+  const std::optional<Credential> left = host.vouchers().take(file, guest);
+  co_return brings_memory ? left.value_or(Credential::missing()) : Credential::needless();
+}
+
+void excuse_backing_file(Host& host, Opening& opening) {
+  if (!state_of(opening).credential.is_missing()) return;
+  const bool has_a_reader_lease =
+      std::ranges::count(opening.of_its_process(), Access::shared, &Opening::access) > 0;
+  if (has_a_reader_lease && host.link_watch().has_arrived(opening.handle->token().process))
+    tickets::show(*opening.handle, Credential::needless());
+}
+
+Task<Status> note_guests_open(Request request, Opening& opening) {
+  Handle& handle = *opening.handle;
+  const Credential credential = state_of(opening).credential;
+  if (!credential.is_a_guests()) co_return ok();
+  if (opening.marks.is_yet_to_seek && credential.is_missing()) {
+    // No link can bring it one, so it is refused before its memory is copied.
+    const bool is_hopeless =
+        !opening.volume->features().has(Feature::tickets) && handle.is_held_for(Access::exclusive);
+    if (!is_hopeless) co_return ok();
+    co_await explain_missing_ticket(request.filesystem, opening);
+    co_return fail(Code::superseded, "until 'atsfs upgrade', a migration's target needs --from");
+  }
+  const bool is_for_writing = handle.token().is_open_for_writing;
+  if (is_for_writing && !takes_locks(opening)) co_return co_await take_up(request, opening);
+  // It may close its other descriptor next, and the kernel tells us of that too late.
+  if (!is_for_writing && state_of(opening).is_holding && !handle.is_suspended()) {
+    co_await request.filesystem.host.link_watch().note_stop(handle);
+    if (!takes_locks(opening)) (void)co_await tickets::publish(handle);  // else its release does
+  }
+  co_return ok();
+}
+
+// With auto-read-only, QEMU opens the file to write only after this.
+Task<Status> note_guests_seek(Request request, Opening& opening) {
+  const bool is_routine = is_a_routine_seek(request, opening);
+  if (is_routine || !state_of(opening).credential.is_a_guests() || takes_locks(opening))
+    co_return ok();
+  Handle& handle = *opening.handle;
+  if (guard("old_source_is_refused_its_seek")) CO_TRY(co_await handle.check_may_go_on());
+  if (!handle.token().is_open_for_writing) co_return ok();
+  co_return co_await take_up(request, opening);
+}
+
+Task<> explain_missing_ticket(Filesystem& filesystem, Opening& opening) {
+  const Instant now = filesystem.host.loop().now();
+  if (!state_of(opening).credential.is_missing() || now < opening.next_explanation) co_return;
+  opening.next_explanation = now + gap_between_explanations;
+  const int32_t process = opening.handle->token().process.id;
+  const std::shared_ptr<Volume> volume = opening.volume;
+  const std::string mountpoint = filesystem.connections.at(the_mount)->path;
+  const Result<std::string> path = co_await volume->path_of(opening.handle->id());
+  spdlog::warn(
+      "process {0} is refused {1:?}: its guest comes from elsewhere, and has no ticket. If its "
+      "source is still there, end this QEMU, give the source 'cont', and before the next attempt "
+      "run 'atsfs handoff {1:?} --here --from HOST'. Otherwise, if nothing has written the image "
+      "since that guest stopped, run 'atsfs handoff {1:?} --here --unchecked --process {0}' and "
+      "give this QEMU 'cont'. If it has ended or does not go on, leave out --process and start it "
+      "again",
+      process, path ? mountpoint + *path : "IMAGE");
+}
+
+}  // namespace atsfs::fuse

@@ -1,0 +1,253 @@
+#include "guest/link_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/hooks.h"
+#include "guest/host.h"
+#include "image/tickets.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration round_interval = 50ms, poll_interval = 10ms, match_interval = 500ms;
+constexpr Duration time_to_be_seen = 3 * poll_interval;
+// For a process that has made no connection for long, such as a target that was left over.
+constexpr Duration quiet_time = 10min, quiet_poll_interval = 100ms;
+constexpr Duration burial_interval = 2s;
+constexpr size_t published_links = std::tuple_size_v<LinkHashes>;
+
+// A file with a reader lease is a backing file or a CD, for which no ticket will come.
+bool lacks_a_ticket(const Handle* handle) {
+  const Token& token = handle->token();
+  return token.guest.credential.is_missing() && token.access == Access::none;
+}
+
+std::string record_name(Process process) { return fmt::format("{}-{}", process.id, process.birth); }
+
+}  // namespace
+
+bool LinkWatch::Guest::has_arrived() const {
+  return history.has_arrived || std::ranges::any_of(disks, [](const auto& disk) {
+           return disk.first->token().guest.has_held;
+         });
+}
+
+bool LinkWatch::Guest::is_waiting() const {
+  return !has_arrived() && std::ranges::any_of(handles(), lacks_a_ticket);
+}
+
+std::vector<Handle*> LinkWatch::Guest::handles() const {
+  std::vector<Handle*> all;
+  all.reserve(disks.size());
+  for (const auto& [handle, disk] : disks) all.push_back(handle);
+  return all;
+}
+
+LinkWatch::LinkWatch(Host& host, Runtime& runtime, RecordFiles records)
+    : host_(host),
+      runtime_(runtime),
+      records_(std::move(records)),
+      changed_(runtime),
+      call_ended_(runtime) {
+  for (const std::string& name : records_.names()) {
+    Process process;
+    char dash = 0;
+    if (!(std::istringstream(name) >> process.id >> dash >> process.birth)) continue;
+    const std::shared_ptr<Guest> guest = enter(process);
+    guest->history = guest->saved = parse_link_history(records_.load(name));
+  }
+  forget_ended_guests();
+}
+
+std::shared_ptr<LinkWatch::Guest> LinkWatch::enter(Process process) {
+  std::shared_ptr<Guest>& guest = guests_[process];
+  if (!guest) guest = std::make_shared<Guest>(runtime_, process);
+  return guest;
+}
+
+std::shared_ptr<LinkWatch::Guest> LinkWatch::guest_of(Handle& handle) const {
+  const auto found = owners_.find(&handle);
+  return found == owners_.end() ? nullptr : found->second;
+}
+
+bool LinkWatch::has_arrived(Process process) const {
+  const auto found = guests_.find(process);
+  return found != guests_.end() && found->second->has_arrived();
+}
+
+void LinkWatch::save(Guest& guest) {
+  guest.history.has_arrived = guest.has_arrived();
+  if (guest.history == guest.saved) return;
+  guest.saved = guest.history;
+  if (const Status kept = records_.save(record_name(guest.process), to_string(guest.saved));
+      !kept) {
+    spdlog::warn("a restart may fail the migration of process {}: {}", guest.process.id,
+                 kept.error().message);
+  }
+}
+
+void LinkWatch::forget_ended_guests() {
+  std::erase_if(guests_, [this](const auto& entry) {
+    const bool has_ended = entry.second.use_count() == 1 && !is_alive(entry.first);
+    if (has_ended) records_.erase(record_name(entry.first));
+    return has_ended;
+  });
+}
+
+void LinkWatch::disown(Handle& handle) {
+  const auto owner = owners_.extract(&handle);
+  if (!owner) return;
+  save(*owner.mapped());
+  owner.mapped()->disks.erase(&handle);
+}
+
+void LinkWatch::add(Handle& handle, uint32_t user) {
+  disown(handle);
+  const Process process = handle.token().process;
+  if (process.id == 0) return;
+  const std::shared_ptr<Guest> guest = owners_[&handle] = enter(process);
+  guest->disks[&handle] = {};
+  guest->user = user;
+  guest->last_news = runtime_.now();
+  tickets::offer_links(handle, guest->history.had);
+  changed_.notify_all();
+}
+
+Task<> LinkWatch::remove(Handle& handle) {
+  disown(handle);
+  while (in_use_.contains(&handle)) co_await call_ended_.wait();
+}
+
+// The busiest of many channels keep changing places, and each change would cost a command.
+Task<> LinkWatch::look(Guest& guest) {
+  const uint64_t starts = guest.starts;
+  const std::optional<std::vector<ProcessLink>> open = co_await guest.reader.read();
+  if (!open || starts != guest.starts) co_return;
+  if (guest.history.note(*open)) guest.last_news = runtime_.now();
+  save(guest);
+  for (Handle* handle : guest.handles()) tickets::offer_links(*handle, guest.history.had);
+
+  std::vector<ProcessLink> links = guest.history.publishable(*open, [this](pid_t peer) {
+    const auto known = guests_.lower_bound({peer});
+    return (known != guests_.end() && known->first.id == peer) || is_qemu({peer});
+  });
+  if (links.empty()) co_return;
+  const auto first = guest.newest.empty()
+                         ? links.end()
+                         : std::ranges::find(links, guest.newest.front().value, &ProcessLink::hash);
+  guest.least_age = links.front().least_age;
+  if (first != links.end() && first->sent_bytes > links.front().sent_bytes / 2 &&
+      links.front().peer == 0 && guest.newest.size() >= std::min(links.size(), published_links))
+    co_return;
+  links.resize(std::min(links.size(), published_links));
+  guest.newest.clear();
+  for (const ProcessLink& link : links) guest.newest.push_back({link.hash});
+  guest.newest_since = runtime_.now();
+}
+
+Task<> LinkWatch::note_start(Handle& handle) {
+  const std::shared_ptr<Guest> guest = guest_of(handle);
+  if (!guest) co_return;
+  ++guest->starts;
+  guest->newest.clear();
+  guest->history.too_old.reset();
+  if (!guard("older_link_is_not_published")) guest->history.too_old.emplace();
+  co_await look(*guest);
+  save(*guest);
+}
+
+Task<Instant> LinkWatch::note_stop(Handle& handle) {
+  const std::shared_ptr<Guest> guest = guest_of(handle);
+  if (!guest) co_return Instant{};
+  co_await look(*guest);
+  tickets::set_links(handle, guest->newest);
+  co_return std::min(guest->newest_since, runtime_.now() - guest->least_age) + time_to_be_seen;
+}
+
+// One name will do for all its disks. A migration within this host needs none.
+bool LinkWatch::may_be_leaving(const Guest& guest) const {
+  return std::ranges::any_of(guest.disks, [&](const auto& disk) {
+    Handle& handle = *disk.first;
+    const Token& token = handle.token();
+    const bool has_it = token.guest.is_holding || !token.guest.has_held;
+    if (token.access != Access::none || !token.guest.credential.names_a_hold() || !has_it ||
+        handle.is_suspended())
+      return false;
+    return awaited_.contains(handle.id()) || tickets::has_a_successor(handle);
+  });
+}
+
+Task<> LinkWatch::exchange(Guest& guest, Handle* handle, bool is_leaving) {
+  const auto disk = guest.disks.find(handle);
+  if (disk == guest.disks.end() || in_use_.contains(handle) || handle->is_suspended() ||
+      runtime_.now() < disk->second.next_exchange)
+    co_return;
+  const std::shared_ptr<Volume> volume = host_.volume();  // which a resume would let go of
+  const auto call = in_use_.insert(handle);
+  bool must_rest = false;
+  if (lacks_a_ticket(handle) && !guest.history.had.empty()) {
+    (void)co_await tickets::match_links(*handle);
+    must_rest = true;
+  } else if (is_leaving && !guest.newest.empty()) {
+    tickets::set_links(*handle, guest.newest);
+    const Status published = co_await tickets::publish(*handle);
+    must_rest = !published;
+  }
+  if (must_rest && guest.disks.contains(handle))
+    guest.disks.at(handle).next_exchange = runtime_.now() + match_interval;
+  in_use_.erase(call);
+  call_ended_.notify_all();
+}
+
+// A slow array must not hold up the looks.
+Task<> LinkWatch::follow(std::shared_ptr<Guest> guest) {
+  constexpr size_t parallel_looks = 2;
+  Semaphore& turns = turns_.try_emplace(guest->user, runtime_, parallel_looks).first->second;
+  TaskGroup exchanges(runtime_);
+  guest->is_followed = true;
+  guest->last_news = runtime_.now();
+  while (!stopping_ && (guest->is_waiting() || may_be_leaving(*guest))) {
+    {
+      const auto turn = co_await turns.acquire();
+      if (!stopping_) co_await look(*guest);
+    }
+    const bool is_leaving = may_be_leaving(*guest);
+    for (Handle* handle : guest->handles()) exchanges.spawn(exchange(*guest, handle, is_leaving));
+    const bool is_quiet = runtime_.now() - guest->last_news > quiet_time;
+    co_await runtime_.sleep(is_quiet ? quiet_poll_interval : poll_interval);
+  }
+  guest->is_followed = false;
+  (void)co_await exchanges.join();
+}
+
+Task<> LinkWatch::run() {
+  TaskGroup followers(runtime_);
+  for (Instant next_burial{}; !stopping_;) {
+    awaited_.clear();
+    for (const auto& [handle, guest] : owners_) {
+      if (lacks_a_ticket(handle) && !guest->has_arrived()) awaited_.insert(handle->id());
+    }
+    for (const auto& [process, guest] : guests_) {
+      if (!guest->is_followed && (guest->is_waiting() || may_be_leaving(*guest)))
+        followers.spawn(follow(guest));
+    }
+    if (runtime_.now() >= next_burial) {
+      forget_ended_guests();
+      next_burial = runtime_.now() + burial_interval;
+    }
+    const bool all_have_leases = std::ranges::none_of(
+        owners_, [](const auto& owner) { return owner.first->token().access == Access::none; });
+    co_await changed_.wait_for(all_have_leases ? burial_interval : round_interval);
+  }
+  (void)co_await followers.join();
+}
+
+void LinkWatch::stop() {
+  stopping_ = true;
+  changed_.notify_all();
+}
+
+}  // namespace atsfs
