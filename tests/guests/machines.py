@@ -12,6 +12,7 @@ from pathlib import Path
 from guest import Guest, GuestError, build_initramfs, qemu_version
 from lab_host import device_number
 from processes import ROOT, wait_until
+from slow_start import CRAWL, until_connection_is_seen
 
 LOAD = ROOT / "build/bin/numbered-blocks"
 LOAD_BLOCK_SECTORS = 40
@@ -129,8 +130,13 @@ class Machine(Guest):
 
     def begin_migration(self, target, bytes_per_second=10**10):
         target.qmp("migrate-incoming", {"uri": f"unix:{target.socket}.migration"})
-        self.qmp("migrate-set-parameters", {"max-bandwidth": bytes_per_second})
-        self.qmp("migrate", {"uri": f"unix:{target.socket}.migration"})
+        # A target with locks that runs at once is seen as it takes them.
+        crawls = self.disk.way != "vhost" and ("locking=off" in self.disk.options or "-S" in target.process.args)
+        self.qmp("migrate-set-parameters", {"max-bandwidth": CRAWL if crawls else bytes_per_second})
+        with until_connection_is_seen([self.host, target.host], self, target) if crawls else contextlib.nullcontext():
+            self.qmp("migrate", {"uri": f"unix:{target.socket}.migration"})
+        if crawls:
+            self.qmp("migrate-set-parameters", {"max-bandwidth": bytes_per_second})
 
     def migrate_to(self, target):
         """Returns QEMU's report, once the target has all of the guest."""
@@ -196,6 +202,7 @@ class Fleet(contextlib.ExitStack):
         """Like boot(), for an image of the usual size, but from a saved guest: ten times cheaper."""
         kind = VHOST if disk.way == "vhost" else MOUNT
         saved = self._once(f"saved-{kind}", lambda path: self._save_idle_guest(host, kind, path))
+        self.lab.atsfs("handoff", host.mount / image, "--here", "--unchecked")
         machine = self.launch(host, disk, image, ["-incoming", f"exec:cat {saved}", *arguments],
                               **keywords)
         machine.wait_for_migration("completed")

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from guest import PATIENCE_SECONDS
 from processes import wait_until
+from slow_start import CRAWL, until_connection_is_seen
 
 DEVICE = ["-device", "virtio-blk-pci,id=disk,drive=top"]
 
@@ -30,7 +31,8 @@ def vhost(socket_path):
 class BareQemu:
     """One that refuses its disk ends, and then answers every command with an error."""
 
-    def __init__(self, arguments):
+    def __init__(self, arguments, hosts=()):
+        self._hosts = hosts
         self._directory = tempfile.TemporaryDirectory(prefix="atsfs-")
         self._output = Path(self._directory.name) / "output"
         self._monitor, far_end = socket.socketpair()
@@ -91,10 +93,14 @@ class BareQemu:
         said = self._request(f"read -P {ord(letter)} {offset} 4k")
         return "read 4096" in said and "failed" not in said
 
-    def migrates_to(self, target):
+    def migrates_to(self, target, uri=None):
         """Whether both call the migration completed. The target may yet fail to run."""
-        uri = f"unix:{target._directory.name}/migration"
-        if target.qmp("migrate-incoming", uri=uri) or self.qmp("migrate", uri=uri):
+        uri = uri or f"unix:{target._directory.name}/migration"
+        self.qmp("migrate-set-parameters", **{"max-bandwidth": CRAWL})
+        with until_connection_is_seen(target._hosts, self, target):
+            refusal = target.qmp("migrate-incoming", uri=uri) or self.qmp("migrate", uri=uri)
+        self.qmp("migrate-set-parameters", **{"max-bandwidth": 10**10})
+        if refusal:
             return False
 
         def result(side):

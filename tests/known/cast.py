@@ -71,7 +71,7 @@ class Cast(contextlib.ExitStack):
         return self.program(path.parent, **options).do(f"f = os.open('{path.name}', {flags}, 0o644)")
 
     def qemu(self, disk, *arguments):
-        return self.enter_context(BareQemu([*disk, *arguments]))
+        return self.enter_context(BareQemu([*disk, *arguments], [host for lab in self._labs for host in lab.hosts]))
 
     def target(self, disk, *arguments):
         return self.qemu(disk, "-incoming", "defer", *arguments)
@@ -112,6 +112,11 @@ def fence(lab, host):
 
 def name_successor(lab, path):
     lab.atsfs("handoff", path, "--here", "--name-only")
+
+
+def vouch(lab, path, *word):
+    """For the next QEMU to open that path: --unchecked, unless another word is given."""
+    lab.atsfs("handoff", path, "--here", *word or ["--unchecked"])
 
 
 def cut_power(lab, host):

@@ -1,0 +1,32 @@
+"""Keeps a test's migration from ending sooner than a real one could.
+
+A daemon polls for a migration's connection (src/guest/link_watch.h). A test's guest is copied in
+milliseconds, and on a busy machine the daemon may not run at all in that time.
+"""
+
+import contextlib
+
+from processes import wait_until
+
+CRAWL = 1000  # bytes a second
+
+
+def links_seen(hosts, qemu):
+    """The long numbers in the daemons' records of it."""
+    links = set()
+    for host in hosts:
+        with contextlib.suppress(OSError):
+            for record in host.run_directory.glob(f"links/{qemu.process.pid}-*"):
+                links |= {word for word in record.read_text().split() if len(word) > 4}
+    return links
+
+
+@contextlib.contextmanager
+def until_connection_is_seen(hosts, source, target):
+    """Start a crawling migration in this. It gives up waiting for a daemon that has no reason to poll."""
+    sides = [target] + [source] * any("locking=off" in str(word) for word in source.process.args)
+    before = [links_seen(hosts, side) for side in sides]
+    yield
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: target.process.poll() is not None or all(
+            links_seen(hosts, side) - earlier for side, earlier in zip(sides, before)), "polls", 3)
