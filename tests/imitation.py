@@ -29,9 +29,14 @@ def executable():
     return path
 
 
-def pass_to_a_target(descriptor):
-    """Makes it the disk of a QEMU with -incoming, and leaves no lock. It stays the caller's to use."""
-    command = [executable(), "-IS", "-c", CLAIM, str(descriptor), "-incoming"]
+def pass_to_a_guest(descriptor, *options):
+    """Makes it the disk of a QEMU with those options, and leaves no lock. It stays the caller's to use."""
+    command = [executable(), "-IS", "-c", CLAIM, str(descriptor), *options]
     if code := subprocess.run(command, pass_fds=[descriptor]).returncode:
         raise OSError(code, "cannot lock byte 100")
     return descriptor
+
+
+def pass_to_a_target(descriptor):
+    """It has only the ticket that a handoff has left by now."""
+    return pass_to_a_guest(descriptor, "-incoming")

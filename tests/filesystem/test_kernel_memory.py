@@ -21,7 +21,7 @@ from cast import peek
 from floods import READ, WRITE, Requests
 from kernels import OldestKernel, ThisKernel
 
-from imitation import pass_to_a_target
+from imitation import pass_to_a_guest
 from mounted import MiB, fails_with, opened, run, set_lock, succeeds
 from processes import ROOT, program, wait_until
 
@@ -323,7 +323,7 @@ def test_io_uring_may_write_where_a_file_ended_before_it_was_opened(kernel, file
 def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks):
     with opened(lab.hosts[0].mount / file.name) as descriptor:
         change(file)
-        set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
+        set_lock(pass_to_a_guest(descriptor), fcntl.F_RDLCK, 101)
         os.lseek(descriptor, 0, os.SEEK_END)  # as QEMU does when it takes an image
         if asks:
             os.fstat(descriptor)
@@ -337,7 +337,7 @@ def test_a_guest_is_never_refused_at_an_old_size(lab, file, change, result, asks
 def test_a_guest_needs_no_seek_to_write_whole_sectors(lab, file, route, change, asks):
     with opened(lab.hosts[0].mount / file.name) as descriptor:
         change(file)
-        set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
+        set_lock(pass_to_a_guest(descriptor), fcntl.F_RDLCK, 101)
         if asks:
             os.fstat(descriptor)
         call = run(program("file-call"), descriptor, "write", route, 512, "C" * 512, "once", pass_fds=[descriptor])
@@ -347,7 +347,7 @@ def test_a_guest_needs_no_seek_to_write_whole_sectors(lab, file, route, change, 
 def test_a_guest_is_asked_for_its_other_writes_again_only_once(lab, file):
     with opened(lab.hosts[0].mount / file.name) as descriptor:
         grow(file)
-        set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
+        set_lock(pass_to_a_guest(descriptor), fcntl.F_RDLCK, 101)
         answers = [run(program("file-call"), descriptor, "write", "aio", offset, "CC", "once", pass_fds=[descriptor])
                    for offset in (8, 8, 10, 12)]
     assert [answer.stdout.strip() for answer in answers] == ["EINTR", "2", "2", "2"]
@@ -541,7 +541,7 @@ def test_a_seek_in_a_crowd_vouches_only_for_a_guest(make_lab, is_guest, outcome)
     with opened(host.mount / "file", os.O_RDWR | os.O_DIRECT) as descriptor, ThreadPoolExecutor(1) as thread:
         grow(peer.mount / "file")
         if is_guest:
-            set_lock(pass_to_a_target(descriptor), fcntl.F_RDLCK, 101)
+            set_lock(pass_to_a_guest(descriptor), fcntl.F_RDLCK, 101)
         reads, write = Requests(crowd, 2), Requests(1, 2)
         seeker = Path(f"/proc/self/task/{thread.submit(threading.get_native_id).result()}/stack")
         host.pause()

@@ -831,7 +831,7 @@ def test_a_source_with_no_locks_lets_go_for_good_across_restarts(new_lab, start_
     host, there = lab.hosts[0], lab.hosts[1].mount / "image"
     source = start_program(host)
     source.do("image = os.open('image', os.O_RDWR | os.O_CREAT); os.ftruncate(image, 4 * MiB)")
-    lab.atsfs("handoff", there, "--here", "--name-only")
+    lab.atsfs("handoff", there, "--here", "--from", "h0")
     host.kill_daemon().start()
     with opened(there) as target:
         pass_to_a_target(target)

@@ -26,7 +26,7 @@ def guest(path, *options):
 @contextlib.contextmanager
 def migrate_and_write(lab):
     image = lab.hosts[1].mount / "disk"
-    lab.atsfs("handoff", image, "--here", "--name-only")
+    lab.atsfs("handoff", image, "--here", "--from", "h0")
     with opened(image) as target:
         os.pwrite(pass_to_a_target(target), b"\2" * 65536, 0)
         os.fsync(target)

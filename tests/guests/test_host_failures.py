@@ -78,11 +78,6 @@ def urge_both_to_run(source, target):
     time.sleep(0.1)
 
 
-def is_held_since_its_loss(lab):
-    lease = lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["fields"]
-    return any(hold["tenure"] < lease["last_held_in"] for hold in lease["stranded"].values())
-
-
 def takeovers(hosts):
     return sum(host.counters()["takeovers"] for host in hosts)
 
@@ -121,10 +116,6 @@ def test_host_fails_during_a_handoff(make_fleet, disk, fault, side, step):
         machine.process.kill()
     for machine in (source, target):
         machine.kill()
-    # On the mount, a guest that is woken looks like the target of one that a dead holder has lost.
-    may_have_held_it = step in (STEPS[:3] if side == "source" else STEPS[-2:])
-    if fault == "killed" and disk.way != "vhost" and may_have_held_it and is_held_since_its_loss(fleet.lab):
-        fleet.lab.atsfs("handoff", hosts[2].mount / "disk", "--forget-lost-guests")
     again = fleet.wake(hosts[2], disk)
     again.verify(map(max, source.synced(), target.synced()))
     again.run("blkdiscard /dev/vda")

@@ -72,7 +72,6 @@ def test_target_of_a_paused_guest_is_refused_although_no_note_can_be_left(make_f
     source.qmp("stop")
     source.migrate_to(target)
     run_on_and_end(source, target)
-    assert "user.atsfs.ran_on" not in os.listxattr(image)
 
 
 def set_driver(machine, action):

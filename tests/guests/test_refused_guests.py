@@ -300,7 +300,7 @@ def test_a_source_that_its_successor_made_let_go_is_never_ended_and_never_writes
     fleet = make_fleet()
     lab, (host, peer) = fleet.lab, fleet.lab.hosts
     source = wake_and_write(fleet, Disk(way, options="locking=off"))
-    lab.atsfs("handoff", peer.mount / "disk", "--here", "--name-only")
+    lab.atsfs("handoff", peer.mount / "disk", "--here", "--from", host.name)
     with opened(peer.mount / "disk") as target:
         os.write(pass_to_a_target(target), b"N" * 512)
     host.kill_daemon(RESTART).start()

@@ -11,23 +11,26 @@ from cast import fence, name_successor, peek
 from imitation import executable
 from lab_host import RESTART
 from mounted import MiB
-from test_stale_guests import images, writing
+from test_stale_guests import assert_is_refused, images, writing
 
 
 def test_a_restart_does_not_admit_a_target_that_waits_to_be_refused(cast):
     lab = cast.lab()
     here, there = images(lab)
-    writing(cast.qemu(blockdev(here)))
+    stale = writing(cast.qemu(blockdev(here, locking="off")))
     fence(lab, lab.hosts[0])
     writing(cast.qemu(blockdev(there)), "B").quit()
     assert lab.atsfs("resume", lab.hosts[0].mount, check=False).returncode == 1
 
-    # The open waits 5 s for the stale guest to end. It must fail wherever the restart falls.
-    restart = threading.Timer(2.5, lambda: lab.hosts[1].kill_daemon(RESTART).start())
+    # Its seek waits 2 s for a ticket. It must be refused wherever a restart falls.
+    name_successor(lab, there)
+    target = cast.target(blockdev(there, locking="off"))
+    lab.hosts[1].kill_daemon(RESTART).start()
+    restart = threading.Timer(4, lambda: lab.hosts[1].kill_daemon(RESTART).start())
     restart.start()
-    target = cast.target(blockdev(there))
+    assert stale.migrates_to(target)
     restart.join()
-    assert target.status() == "ended"
+    assert_is_refused(target, there)
 
 
 def test_a_restart_as_a_guest_connects_does_not_let_it_outlast_a_later_one(cast):
@@ -67,10 +70,10 @@ def test_the_seek_after_a_resize_does_not_cancel_a_migration_without_locks(cast,
     def record(kind):
         return lab.json("inspect", lab.url, kind, "/disk")["records"][0]
 
-    def cancellation():
-        return record("lease")["fields"]["last_cancellation"]
+    def ticket():
+        return record("lease")["fields"]["ticket"]
 
-    before, seek = cancellation(), "os.lseek(f, 0, os.SEEK_END)"
+    before, seek = ticket(), "os.lseek(f, 0, os.SEEK_END)"
     if restart == "in the seek":
         lab.san.fault("stall", host.name, op="read", count=1, sectors=f"{record('inode')['sector']}+1")
         source.begin(seek)
@@ -78,6 +81,6 @@ def test_the_seek_after_a_resize_does_not_cancel_a_migration_without_locks(cast,
     host.kill_daemon().start()
     if restart == "before the seek":
         source.begin(seek)
-    assert source.answer() is None and cancellation() == before
+    assert source.answer() is None and ticket() == before
     source.do(seek)
-    assert cancellation() != before
+    assert ticket() != before

@@ -1,4 +1,4 @@
-"""A host lists its stopped guest as stale where the lease alone would pass it for the last holder."""
+"""A stopped guest is stale even where the lease alone would pass it for the last holder."""
 
 import shutil
 
@@ -9,8 +9,7 @@ from lab_host import RESTART
 from machines import VHOST
 from mounted import MiB, run
 from processes import wait_until
-from test_stale_guests import (WRITE, assert_is_refused_until_it_ends, images, lease_of_the_image, linux_guest,
-                               verdict, wait_until_free, writing)
+from test_stale_guests import WRITE, assert_cannot_move, images, linux_guest, verdict, wait_until_free, writing
 
 
 def take_snapshot(lab):
@@ -30,11 +29,6 @@ def roll_back(lab):
     lab.san.start()
 
 
-def wait_until_listed_with_no_tenure(lab):
-    wait_until(lambda: 0 in (hold["tenure"] for hold in lease_of_the_image(lab)["stranded"].values()),
-               "the host to list itself", 60)
-
-
 def test_a_guest_is_not_migrated_over_a_snapshot_that_was_taken_as_it_ran(cast):
     lab = cast.lab(size="1G", stale_window="6s")
     (host, peer), (here, there) = lab.hosts, images(lab)
@@ -44,9 +38,8 @@ def test_a_guest_is_not_migrated_over_a_snapshot_that_was_taken_as_it_ran(cast):
     roll_back(lab)
     peer.start()
     host.start()
-    wait_until_listed_with_no_tenure(lab)
     assert peek(there, MiB) == b"A"
-    assert_is_refused_until_it_ends(cast, lab, guest, there)
+    assert_cannot_move(cast, lab, guest, there)
 
 
 def test_nor_is_one_on_a_socket_although_its_stamp_is_that_of_the_snapshot(cast):
@@ -59,7 +52,6 @@ def test_nor_is_one_on_a_socket_although_its_stamp_is_that_of_the_snapshot(cast)
     roll_back(lab)
     peer.start()
     host.start()
-    wait_until_listed_with_no_tenure(lab)
     target = fleet.target(peer, VHOST)
     guest.migrate_to(target)
     guest.kill()
@@ -79,7 +71,5 @@ def test_a_later_guest_of_its_own_host_does_not_pass_for_a_stopped_one(cast, los
         host.start()
     writing(cast.qemu(blockdev(here, locking="off")), "B").quit()
     wait_until_free(lab, there)
-    # This leaves the lease as `atsfs upgrade` finds it. A new life then lists its guests.
-    lab.atsfs("handoff", there, "--forget-lost-guests")
     host.kill_daemon(RESTART).start()
-    assert_is_refused_until_it_ends(cast, lab, stale, there)
+    assert_cannot_move(cast, lab, stale, there)

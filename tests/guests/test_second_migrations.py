@@ -1,20 +1,14 @@
 """A QEMU that would be refused if it ran is not cleared by being migrated on."""
 
-import time
-
 import pytest
 from bare_qemu import blockdev, drive
-from cast import comes_true, create, fence, name_successor, peek
+from cast import create, fence, name_successor, peek
 from lab_host import RESTART
 from machines import VHOST
 from mounted import MiB
 from processes import wait_until
-from test_stale_guests import (WRITE, assert_is_refused_until_it_ends, bare_guest, images, is_listed_as_stranded,
-                               lease_of_the_image, linux_guest, migrated, verdict, wait_until_free, writing)
-
-
-def wait_until_listed(lab):
-    assert comes_true(lambda: is_listed_as_stranded(lab), 60)
+from test_stale_guests import (WRITE, assert_cannot_move, assert_is_refused, bare_guest, images, linux_guest, migrated,
+                               verdict, wait_until_free, writing)
 
 
 @pytest.mark.parametrize("way", [blockdev, drive])
@@ -73,8 +67,7 @@ def test_a_paused_target_without_locks_gets_no_target_once_its_disk_is_written(c
         source = cast.qemu(blockdev(here, locking="off"))
     writing(source, "B").quit()
     wait_until_free(lab, third)
-    assert_is_refused_until_it_ends(cast, lab, stale, third)
-    assert f"process {stale.process.pid} may be left over" in lab.hosts[1].log_text()
+    assert_cannot_move(cast, lab, stale, third)
 
 
 def test_but_the_guest_that_holds_the_image_migrates_on_beside_it(cast):
@@ -82,12 +75,10 @@ def test_but_the_guest_that_holds_the_image_migrates_on_beside_it(cast):
     here, there, third = images(lab)
     source, left_over = paused_arrival(cast, lab, here, there)
     source.qmp("cont")
-    wait_until_listed(lab)
     lab.atsfs("handoff", here, "--cancel")
     guest = migrated(cast, lab, source, blockdev(third, locking="off"), third)
     migrated(cast, lab, guest, blockdev(here, locking="off"), here)
-    left_over.kill()
-    wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
+    assert_is_refused(left_over, here)
 
 
 @pytest.mark.parametrize("fault", ["fence", "stop"])
@@ -98,15 +89,12 @@ def test_a_left_over_target_stays_refused_when_its_host_comes_back(cast, fault):
     source.qmp("cont")
     writing(source, "B").quit()
     wait_until_free(lab, third)
-    wait_until_listed(lab)
-    listed = lease_of_the_image(lab)["stranded"]
     if fault == "fence":
         fence(lab, host)
     else:
         host.stop()
         host.start()
-    wait_until(lambda: lease_of_the_image(lab)["stranded"] != listed, "the host to list a stopped guest", 120)
-    assert_is_refused_until_it_ends(cast, lab, stale, third)
+    assert_cannot_move(cast, lab, stale, third)
 
 
 def test_and_is_refused_if_the_fence_came_first(cast):
@@ -114,16 +102,13 @@ def test_and_is_refused_if_the_fence_came_first(cast):
     here, there, third = images(lab)
     source, stale = paused_arrival(cast, lab, here, there)
     fence(lab, lab.hosts[1])
-    wait_until_listed(lab)
-    listed = lease_of_the_image(lab)["stranded"]
     source.qmp("cont")
     writing(source, "B").quit()
     wait_until_free(lab, third)
-    assert comes_true(lambda: lease_of_the_image(lab)["stranded"] != listed, 60)
-    assert_is_refused_until_it_ends(cast, lab, stale, third)
+    assert_cannot_move(cast, lab, stale, third)
 
 
-def test_a_target_is_listed_only_for_the_disks_that_its_source_may_have_written_since(cast):
+def test_a_guest_with_two_disks_migrates_beside_its_left_over_target(cast):
     def disks(image):
         return [*blockdev(image, locking="off"), "-blockdev", "node-name=data,driver=raw,cache.direct=on,"
                 f"file.driver=file,file.filename={image.parent}/data,file.locking=off",
@@ -141,12 +126,11 @@ def test_a_target_is_listed_only_for_the_disks_that_its_source_may_have_written_
     assert guest.migrates_to(target("-S"))
     assert not guest.qmp("cont")
     writing(guest)
-    wait_until_listed(lab)
-    time.sleep(3)  # for the other disk to be listed, if it is
-    assert guest.migrates_to(target())
+    second = target()
+    assert guest.migrates_to(second) and second.writes("B", MiB)
 
 
-def test_nor_is_it_if_its_source_gave_the_disk_up_and_has_not_written_again(cast):
+def test_so_does_one_that_gave_the_disk_up_and_has_not_written_again(cast):
     lab = cast.lab(hosts=3)
     here, there, third = images(lab)
     guest = writing(cast.qemu(drive(here, locking="off")))
@@ -154,12 +138,10 @@ def test_nor_is_it_if_its_source_gave_the_disk_up_and_has_not_written_again(cast
     assert guest.migrates_to(cast.target(drive(there, locking="off"), "-S"))
     wait_until_free(lab, third)
     assert not guest.qmp("cont")
-    time.sleep(3)  # for that target to be listed, if it is
-    name_successor(lab, third)
-    assert guest.migrates_to(cast.target(drive(third, locking="off")))
+    migrated(cast, lab, guest, drive(third, locking="off"), third)
 
 
-def test_a_target_whose_source_had_not_written_is_listed_once_that_does(cast):
+def test_a_target_whose_source_had_not_written_is_not_migrated_on_once_that_does(cast):
     lab = cast.lab(hosts=3)
     here, there, third = images(lab)
     source = cast.qemu(blockdev(here, locking="off"))
@@ -169,7 +151,7 @@ def test_a_target_whose_source_had_not_written_is_listed_once_that_does(cast):
     source.qmp("cont")
     writing(source, "B").quit()
     wait_until_free(lab, third)
-    assert_is_refused_until_it_ends(cast, lab, stale, third)
+    assert_cannot_move(cast, lab, stale, third)
 
 
 def test_a_left_over_target_does_not_hide_a_guest_that_its_host_loses_later(cast):
@@ -177,14 +159,13 @@ def test_a_left_over_target_does_not_hide_a_guest_that_its_host_loses_later(cast
     here, there, third = images(lab)
     source, _ = paused_arrival(cast, lab, here, there)
     source.qmp("cont")
-    wait_until_listed(lab)
     source.quit()
     wait_until_free(lab, third)
     lab.atsfs("handoff", here, "--cancel")
-    writing(cast.qemu(blockdev(there)), "B")
+    stale = writing(cast.qemu(blockdev(there)), "B")
     fence(lab, lab.hosts[1])
-    writing(cast.qemu(blockdev(here)), "C")
-    assert cast.target(blockdev(third)).status() == "ended"
+    writing(cast.qemu(blockdev(here)), "C").quit()
+    assert_cannot_move(cast, lab, stale, third)
 
 
 @pytest.mark.parametrize("is_paused", [False, True])
@@ -204,7 +185,6 @@ def test_on_a_socket_only_the_guest_with_the_older_memory_is_refused(cast, is_pa
     stale = arrival(source, second)
     later = fleet.wake(first, VHOST)
     later.run(WRITE.format("B"))
-    wait_until_listed(lab)
     if is_paused:
         later.qmp("stop")
     later = arrival(later, third)
@@ -232,7 +212,6 @@ def test_so_is_an_old_source_whose_export_was_forced_off(cast, is_restarted):
         host.kill_daemon(RESTART).start()
     wait_until_free(lab, there)
     writing(cast.qemu(blockdev(there)), "B", 0).quit()
-    wait_until_listed(lab)
     stale.qmp("cont")
     target = fleet.target(peer, VHOST)
     stale.migrate_to(target)
@@ -250,9 +229,9 @@ def test_a_restart_does_not_forget_a_forced_off_guest_that_has_its_image_as_anot
     lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "again")
     assert guest.do("other = FrontEnd('again')").ask("other.writes(b'B')")
     host.kill_daemon(RESTART).start()
-    lab.atsfs("handoff", host.mount / "disk", "--forget-lost-guests")  # so that only a later life can list it
-    host.kill_daemon(RESTART).start()
-    wait_until_listed(lab)
+    lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
+    assert not guest.ask("disk.connect() and disk.writes(b'C', seconds=15)")
+    assert peek(host.mount / "disk") == b"B"
 
 
 def test_a_guest_that_is_served_again_is_not_listed_when_its_refused_export_is_forced_off(cast):

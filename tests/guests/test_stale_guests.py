@@ -1,16 +1,14 @@
 """A guest whose memory is older than its disk is kept off it, and a rightful one in a like place is not."""
 
 import os
-import re
 import shutil
-import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
 from bare_qemu import blockdev, drive, vhost
-from cast import NAMED_QEMU, comes_true, create, fence, name_successor, peek
+from cast import NAMED_QEMU, comes_true, create, fence, name_successor, peek, vouch
 from lab_host import RESTART, remove_witness
 from machines import VHOST
 from mounted import MiB, run
@@ -64,6 +62,10 @@ def wait_until_free(lab, path):
     wait_until(lambda: lab.atsfs("can-migrate", path, "--from-any", check=False).returncode, "the release", 120)
 
 
+def wait_until_held(lab, path, host):
+    wait_until(lambda: lab.atsfs("can-migrate", path, "--from", host, check=False).returncode == 0, "the hold", 120)
+
+
 def migrated(cast, lab, source, disk, path):
     """Its target, which has written."""
     name_successor(lab, path)
@@ -72,6 +74,25 @@ def migrated(cast, lab, source, disk, path):
     source.quit()
     wait_until(lambda: target.status() == "running", "the target to run", 120)
     return writing(target, "D")
+
+
+def assert_is_refused(stale, path):
+    """QEMU aborts at a write to a disk that it has not taken up."""
+    before = peek(path, MiB)
+    stale.qmp("cont")
+    assert stale.status() != "running" or not stale.writes("Z", MiB)
+    assert peek(path, MiB) == before
+
+
+def assert_cannot_move(cast, lab, stale, path, way=blockdev):
+    """All of its memory reaches a target at that path, with a name if it takes no locks."""
+    locking = "off" if "locking=off" in str(stale.process.args) else "on"
+    if locking == "off":
+        lab.atsfs("handoff", path, "--here", "--name-only", check=False)
+    target = cast.target(way(path, locking=locking))
+    assert stale.migrates_to(target)
+    assert_is_refused(target, path)
+    target.kill()
 
 
 @with_and_without_locks
@@ -92,7 +113,7 @@ def test_a_guest_that_cannot_be_resumed_cannot_be_migrated(cast, way, locking):
     assert peek(there, MiB) == b"B"
 
 
-def test_a_refused_target_is_told_where_to_find_the_guest_of_a_dead_mount(cast):
+def test_the_guest_of_a_dead_mount_is_shown_by_status_and_cannot_be_migrated(cast):
     lab = cast.lab()
     host, peer = lab.hosts
     here, there = images(lab)
@@ -101,27 +122,21 @@ def test_a_refused_target_is_told_where_to_find_the_guest_of_a_dead_mount(cast):
     lab.atsfs("evict", peer.mount, host.name)
     host.start()
     writing(cast.qemu(blockdev(there)), "B").quit()
-    assert cast.target(blockdev(there)).status() == "ended"
-    assert "'atsfs status' still lists" in peer.log_text()
     status = lab.atsfs("status", host.mount, check=False)
     assert f"cannot use this volume: {left_over.process.pid}" in status.stdout + status.stderr
-
-    left_over.kill()
-    wait_until(lambda: cast.target(blockdev(there)).status() == "inmigrate", "a target to start", 120)
+    assert_cannot_move(cast, lab, left_over, there)
 
 
 @with_and_without_locks
-def test_nothing_migrates_to_an_image_until_its_refused_guest_has_ended(cast, locking):
+@pytest.mark.parametrize("way", [blockdev, drive])
+def test_a_refused_guest_takes_nothing_from_the_one_that_runs_and_that_one_migrates(cast, way, locking):
     lab = cast.lab(hosts=3)
     here, there, third = images(lab)
     stale = writing(cast.qemu(blockdev(here, locking=locking)))
     fence(lab, lab.hosts[0])
     guest = writing(cast.qemu(blockdev(there, locking=locking)), "B")
-    for way in (blockdev, drive):
-        assert cast.target(way(third, locking=locking)).status() == "ended"
-    assert "may live on h0" in lab.hosts[2].log_text()
-
-    stale.kill()
+    assert_cannot_move(cast, lab, stale, third, way)
+    writing(guest, "B")
     migrated(cast, lab, guest, blockdev(third, locking=locking), third)
 
 
@@ -130,7 +145,7 @@ def test_nothing_migrates_to_an_image_until_its_refused_guest_has_ended(cast, lo
 def test_while_a_guests_host_is_away_only_a_holder_can_migrate(cast, locking, ending):
     lab = cast.lab(hosts=3, stale_window="3s")
     here, there, third = images(lab)
-    writing(cast.qemu(blockdev(here, locking=locking)))
+    stale = writing(cast.qemu(blockdev(here, locking=locking)))
     getattr(lab.hosts[0], ending)()
     if ending == "kill":
         lab.atsfs("evict", lab.hosts[1].mount, "h0")
@@ -138,19 +153,12 @@ def test_while_a_guests_host_is_away_only_a_holder_can_migrate(cast, locking, en
     migrated(cast, lab, guest, blockdev(third, locking=locking), third).quit()
 
     wait_until_free(lab, there)
-    assert cast.target(blockdev(there, locking=locking)).status() == "ended"
-    lab.atsfs("handoff", there, "--forget-lost-guests")
-    assert cast.target(blockdev(there, locking=locking)).status() == "inmigrate"
+    assert_cannot_move(cast, lab, stale, there)
 
 
 def lease_of_the_image(lab, name="/disk"):
     (lease,) = lab.json("inspect", lab.url, "lease", name)["records"]
     return lease["fields"]
-
-
-def is_listed_as_stranded(lab):
-    """Whether the lease of the image lists any host."""
-    return bool(lease_of_the_image(lab)["stranded"])
 
 
 @pytest.mark.parametrize("restarted", ["at home", "elsewhere"])
@@ -166,52 +174,9 @@ def test_a_host_that_came_back_may_go_away_again(cast, restarted):
         guest = migrated(cast, lab, writing(cast.qemu(drive(here))), drive(there), there)
     else:
         guest = writing(cast.qemu(drive(there)))
-        assert is_listed_as_stranded(lab)
         crashed.start()
-    wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
     crashed.stop()
-    guest.quit()
-    wait_until_free(lab, there)
-    assert cast.target(blockdev(there)).status() == "inmigrate"
-
-
-@pytest.mark.parametrize("is_used_meanwhile", [False, True])
-def test_a_host_that_came_back_is_struck_off_an_image_that_nobody_held(cast, is_used_meanwhile):
-    lab = cast.lab()
-    (crashed, peer), (here, there) = lab.hosts, images(lab)
-    lost = writing(cast.qemu(blockdev(here)))
-    crashed.kill()
-    lost.kill()
-    lab.atsfs("evict", peer.mount, "h0")
-    if is_used_meanwhile:
-        writing(cast.qemu(blockdev(there)), "B").quit()
-        wait_until_free(lab, there)
-
-    def is_or_will_be_listed():
-        lease = lease_of_the_image(lab)
-        return bool(lease["stranded"] or lease["writer"]["number"] and not lease["background"])
-
-    assert is_or_will_be_listed()
-    crashed.start()
-    wait_until(lambda: not is_or_will_be_listed(), "the host to be struck off", 60)
-    crashed.stop()
-    writing(cast.qemu(blockdev(there)), "C").quit()
-    wait_until_free(lab, there)
-    assert cast.target(blockdev(there)).status() == "inmigrate"
-
-
-def test_so_is_one_that_has_listed_itself_on_an_image_that_the_sweeping_host_holds(cast):
-    lab = cast.lab(hosts=3)
-    (_, other, listed), (here, _, third) = lab.hosts, images(lab)
-    wait_until_free(lab, third)
-    stale = cast.qemu(blockdev(third, locking="off"))
-    assert stale.reads("\0", 0)
-    writing(cast.qemu(blockdev(here, locking="off")))
-    fence(lab, listed)
-    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
-    stale.kill()
-    fence(lab, other)  # for a sweep
-    wait_until(lambda: not is_listed_as_stranded(lab), "the host to be struck off", 60)
+    migrated(cast, lab, guest, blockdev(there), there)
 
 
 @with_and_without_locks
@@ -234,17 +199,7 @@ def test_nor_can_a_guest_that_had_only_read_its_disk(cast):
     assert stale.reads("\0", MiB)
     fence(lab, lab.hosts[0])
     writing(cast.qemu(blockdev(there, locking="off")), "B").quit()
-    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
-    assert cast.target(blockdev(there, locking="off")).status() == "ended"
-    stale.kill()
-    assert cast.target(blockdev(there, locking="off")).status() == "inmigrate"
-
-
-def assert_is_refused_until_it_ends(cast, lab, stale, path):
-    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
-    assert cast.target(blockdev(path)).status() == "ended"
-    stale.kill()
-    wait_until(lambda: cast.target(blockdev(path)).status() == "inmigrate", "a target to start", 120)
+    assert_cannot_move(cast, lab, stale, there)
 
 
 def test_a_repair_of_its_lease_does_not_forget_a_stale_guest(cast):
@@ -263,7 +218,7 @@ def test_a_repair_of_its_lease_does_not_forget_a_stale_guest(cast):
     peer.start()
     writing(cast.qemu(blockdev(there)), "B").quit()
     host.start()
-    assert_is_refused_until_it_ends(cast, lab, stale, there)
+    assert_cannot_move(cast, lab, stale, there)
 
 
 @pytest.mark.parametrize("holds", ["lost", "kept"])
@@ -287,11 +242,11 @@ def test_nor_does_a_rollback(cast, holds):
     copy(snapshot, lun)
     writing(cast.qemu(blockdev(there)), "B").quit()
     host.start()
-    assert_is_refused_until_it_ends(cast, lab, stale, there)
+    assert_cannot_move(cast, lab, stale, there)
 
 
 @pytest.mark.parametrize("way", [blockdev, drive])
-def test_a_host_lists_itself_for_no_disk_that_its_guest_gave_up_or_only_read(cast, way):
+def test_the_stopped_guests_of_its_old_host_do_not_keep_a_guest_from_moving_on(cast, way):
     lab = cast.lab(hosts=3)
     here, there, third = images(lab)
     left_over = writing(cast.qemu(way(here)))
@@ -301,21 +256,19 @@ def test_a_host_lists_itself_for_no_disk_that_its_guest_gave_up_or_only_read(cas
     reader = cast.holder(here, "os.O_RDONLY", name=NAMED_QEMU)
     other = writing(cast.qemu(blockdev(create(here.with_name("other")))))
     lab.hosts[0].stop()
-    lab.atsfs("handoff", there.with_name("other"), "--forget-lost-guests")
     lab.hosts[0].start()
     assert len(stopped_guests(lab.hosts[0])) == len([left_over, reader, other])
-    wait_until(lambda: lease_of_the_image(lab, "/other")["stranded"], "the host to list itself", 60)
-    assert not is_listed_as_stranded(lab)
     migrated(cast, lab, writing(guest, "B"), way(third), third)
 
 
-def test_a_stopped_guest_can_be_migrated_if_nobody_has_held_its_image(cast):
+@pytest.mark.parametrize("word", ["given before the fence", "unchecked"])
+def test_a_stopped_guest_can_be_migrated_if_nobody_has_held_its_image(cast, word):
     lab = cast.lab()
     here, there = images(lab)
     writing(cast.qemu(blockdev(there))).quit()
     guest = writing(cast.qemu(blockdev(here)), "B")
+    vouch(lab, there, *["--from", "h0"] * (word != "unchecked"))
     fence(lab, lab.hosts[0])
-    wait_until(lambda: is_listed_as_stranded(lab), "the host to list itself", 60)
     target = cast.target(blockdev(there))
     assert guest.migrates_to(target)
     wait_until(lambda: target.status() == "running", "the target to run", 120)
@@ -323,60 +276,22 @@ def test_a_stopped_guest_can_be_migrated_if_nobody_has_held_its_image(cast):
 
 
 @pytest.mark.parametrize("host_is", ["back", "away"])
-def test_an_image_is_not_replaced_while_a_guest_that_lost_it_may_live(cast, host_is):
-    def restore():
-        return lab.atsfs("cp", "--force", backup, there, check=False)
-
+@pytest.mark.parametrize("command", ["atsfs cp", "mv", "rm"])
+def test_a_guest_that_lost_its_image_is_not_migrated_onto_one_that_replaces_it(cast, command, host_is):
     lab = cast.lab()
     (host, peer), (here, there) = lab.hosts, images(lab)
-    backup = create(lab.directory / "backup", size=2 * MiB)
+    backup = create(there.with_name("backup"))
     stale = writing(cast.qemu(blockdev(here)))
     if host_is == "back":
         fence(lab, host)
     else:
         host.kill()
         lab.atsfs("evict", peer.mount, host.name)
-    assert "may still live on h0" in restore().stderr
-    assert peek(there, MiB) == b"A"
-
-    stale.kill()
-    if host_is == "away":
-        lab.atsfs("handoff", there, "--forget-lost-guests")
-    wait_until(lambda: restore().returncode == 0, "the restore", 60)
+    if command == "rm":
+        there.unlink()
+    lab.atsfs("cp", "--force", backup, there) if command == "atsfs cp" else backup.rename(there)
     assert peek(there, MiB) == b"\0"
-
-
-@pytest.mark.parametrize("command", ["rm", "mv"])
-def test_nor_is_it_removed_or_renamed_over_while_its_host_says_that_it_lives(cast, command):
-    def replace():
-        return run(command, *[backup] * (command == "mv"), there, check=False, timeout=120)
-
-    lab = cast.lab()
-    host, (here, there) = lab.hosts[0], images(lab)
-    backup = create(there.with_name("backup"))
-    stale = writing(cast.qemu(blockdev(here)))
-    fence(lab, host)
-    writing(cast.qemu(blockdev(there)), "B").quit()
-    slot = host.state()["slot"]
-    wait_until(lambda: lab.json("inspect", lab.url, "slot", slot)["records"][0]["fields"]["bulletin"]["stopped_on"],
-               "the host to say so", 60)
-    assert cast.target(blockdev(there)).status() == "ended"  # so the other has heard it
-    assert "busy" in replace().stderr and peek(there, MiB) == b"B"
-    stale.kill()
-    wait_until(lambda: replace().returncode == 0, "the removal", 60)
-
-
-def test_a_peers_removal_that_is_refused_leaves_the_guest_its_resume(cast):
-    lab = cast.lab()
-    host, (here, there) = lab.hosts[0], images(lab)
-    writing(cast.qemu(blockdev(here)))
-    fence(lab, host)
-    slot = host.state()["slot"]
-    wait_until(lambda: lab.json("inspect", lab.url, "slot", slot)["records"][0]["fields"]["bulletin"]["stopped_on"],
-               "the host to say so", 60)
-    newcomer = lab.add_host()  # which has read that as it joined
-    assert "busy" in run("rm", newcomer.mount / there.name, check=False, timeout=120).stderr
-    lab.atsfs("resume", host.mount)
+    assert_cannot_move(cast, lab, stale, there)
 
 
 @pytest.fixture(params=["a passed descriptor", "a passed descriptor, no locks", "another name", "another name, -drive"])
@@ -869,6 +784,7 @@ def test_so_does_one_that_was_restored_once_it_writes(cast):
     guest.qmp("migrate", uri=f"exec:cat >{saved}; touch {saved}.whole")
     wait_until(saved.with_suffix(".whole").exists, "the guest to be saved", 120)
     guest.quit()
+    vouch(lab, here.with_name("top"))
     restored = cast.qemu(disk, "-incoming", f"exec:cat {saved}")
     wait_until(lambda: restored.status() == "running", "the guest to be restored", 120)
     writing(restored, "C")
@@ -1219,12 +1135,12 @@ def test_but_its_next_migration_is_served(cast, is_paused):
     lab, host = fleet.lab, source.host
     source.run(WRITE.format("A"))
     source.qmp("stop")
-    assert "user.atsfs.ran_on" not in os.listxattr(host.mount / source.image)
+    ticket = lease_of_the_image(lab)["ticket"]
     fence(lab, host)
     source.qmp("cont")
     if is_paused:
         lab.atsfs("resume", host.mount)
-        wait_until(lambda: "user.atsfs.ran_on" in os.listxattr(host.mount / source.image), "its note", 120)
+        wait_until(lambda: lease_of_the_image(lab)["ticket"] != ticket, "its new ticket", 120)
         target = connected_target(fleet)
     else:
         target = connected_target(fleet)
@@ -1318,49 +1234,29 @@ def test_a_host_with_an_older_run_directory_does_not_vouch_for_its_guests(cast):
     host, copy = lab.hosts[0], lab.directory / "copy"
     here, there = images(lab)
     run("cp", "-a", host.run_directory, copy)
-    writing(cast.qemu(blockdev(here)))
+    stale = writing(cast.qemu(blockdev(here)))
     host.stop()
     put_back(copy, host)
     host.start()
     writing(cast.qemu(blockdev(there)), "B").quit()
-    assert cast.target(blockdev(there)).status() == "ended"
-    lab.atsfs("handoff", there, "--forget-lost-guests")
-    assert cast.target(blockdev(there)).status() == "inmigrate"
-
-
-def test_a_forgotten_guest_is_known_by_its_executable(cast):
-    """Other tests' QEMUs count too, so only the log can show which process keeps a target out."""
-    lab = cast.lab(hosts=1)
-    host, copy = lab.hosts[0], lab.directory / "copy"
-    run("cp", "-a", host.run_directory, copy)
-    renamed = writing(cast.qemu(blockdev(*images(lab)), "-name", "vm,process=web1"))
-    helper = subprocess.Popen([shutil.copy("/bin/sleep", lab.directory / "qemu-pr-helper"), "600"])
-    cast.callback(helper.wait)
-    cast.callback(helper.kill)
-    host.stop()
-    put_back(copy, host)
-    host.start()
-    counted = wait_until(lambda: re.search(r"processes have ended:(.*)\n", host.log_text()), "the count", 120)[1].split()
-    assert str(renamed.process.pid) in counted and str(helper.pid) not in counted
+    assert_cannot_move(cast, lab, stale, there)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_a_host_with_an_empty_run_directory_does_not_vouch_for_its_guests(cast, is_restarted):
     lab = cast.lab()
     host, (here, there) = lab.hosts[0], images(lab)
-    writing(cast.qemu(blockdev(here)))
+    stale = writing(cast.qemu(blockdev(here)))
     host.stop()
     shutil.rmtree(host.run_directory)
     host.start()
     if is_restarted:
         host.kill_daemon(RESTART).start()
     writing(cast.qemu(blockdev(there)), "B").quit()
-    assert cast.target(blockdev(there)).status() == "ended"
-    lab.atsfs("handoff", there, "--forget-lost-guests")
-    assert cast.target(blockdev(there)).status() == "inmigrate"
+    assert_cannot_move(cast, lab, stale, there)
 
 
-def test_but_after_a_reboot_it_does_although_another_volumes_guest_runs(cast):
+def test_a_guest_migrates_to_a_host_that_has_rebooted_although_another_volumes_guest_runs(cast):
     lab = cast.lab()
     host, (here, there) = lab.hosts[0], images(lab)
     lost = writing(cast.qemu(blockdev(here)))
@@ -1370,8 +1266,7 @@ def test_but_after_a_reboot_it_does_although_another_volumes_guest_runs(cast):
     shutil.rmtree(host.run_directory)
     writing(cast.qemu(blockdev(create(lab.directory / "elsewhere", size=2 * MiB))))
     host.start()
-    writing(cast.qemu(blockdev(there)), "B").quit()
-    wait_until(lambda: cast.target(blockdev(there)).status() == "inmigrate", "a target to start", 120)
+    migrated(cast, lab, writing(cast.qemu(blockdev(there)), "B"), blockdev(here), here)
 
 
 def test_a_guest_that_was_forced_off_stops_no_migration_once_it_has_ended(cast):
@@ -1409,5 +1304,6 @@ def test_nor_does_a_visit_through_another_device(cast):
     lab.atsfs("unexport", host.mount / "disk", "--force")
     lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "again")
     assert guest.do("other = FrontEnd('again')").ask("other.writes(b'B')")
-    time.sleep(4)  # in which its host might say that it has no such guest
-    assert lab.json("inspect", lab.url, "lease", "/disk")["records"][0]["fields"]["stranded"]
+    lab.atsfs("export", host.mount / "disk", "--socket", host.directory / "socket")
+    assert not guest.ask("disk.connect() and disk.writes(b'C', seconds=15)")
+    assert peek(host.mount / "disk") == b"B"
