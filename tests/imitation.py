@@ -19,8 +19,8 @@ except OSError as error:
 
 
 @functools.cache
-def executable():
-    path = ROOT / "build/imitation/qemu-system-x86_64"
+def executable(name="qemu-system-x86_64"):
+    path = ROOT / "build/imitation" / name
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
         draft = path.with_name(f"draft{os.getpid()}")

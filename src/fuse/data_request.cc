@@ -45,6 +45,23 @@ Task<Result<uint64_t>> read_into_cache(Filesystem& filesystem, const DataRequest
   co_return length;
 }
 
+// Before a write that ends at `end`. It takes the lease, as that would.
+Task<Status> note_who_knows_the_end(Filesystem& filesystem, Opening& writer, uint64_t end) {
+  CO_TRY(co_await begin_change(filesystem, writer, 0));
+  const uint64_t size = writer.handle->size();
+  const Node& node = filesystem.nodes.at(writer.node());
+  auto note = [&](Opening& opening, bool knows) {
+    if (std::exchange(opening.marks.knows_the_end, knows) != knows) filesystem.files.keep(opening);
+  };
+  const bool is_level =
+      node.is_current() || (node.saved.least >= size && writer.file.growths.empty());
+  if (writer.is_trusted_as_qemu() && is_level) note(writer, true);
+  for (Opening& other : writer.file.openings) {
+    if (end > size && other.node() != writer.node()) note(other, false);
+  }
+  co_return ok();
+}
+
 // One request, as a GuestDisk takes it, and what the mount does round it on the core.
 class MountRequest final : public FrontEnd {
  public:
@@ -137,7 +154,21 @@ class MountRequest final : public FrontEnd {
 
   Task<Status> write() {
     Opening& opening = this->opening();
-    const bool may_append = request_.may_append(opening.is_trusted_as_qemu());
+    const Status status = co_await write_to(opening);
+    if (failed_with(status, Code::busy) || failed_with(status, Code::superseded))
+      co_await explain_missing_ticket(filesystem_, opening);
+    if (!status) note_failed_write(filesystem_, opening);
+    co_return status;
+  }
+
+  Task<Status> write_to(Opening& opening) {
+    const uint64_t end = request_.offset + request_.bytes;
+    const bool is_news = end > opening.handle->size() || !opening.handle->can_change_at_once() ||
+                         (opening.is_trusted_as_qemu() && !opening.marks.knows_the_end);
+    if (is_news) CO_TRY(co_await note_who_knows_the_end(filesystem_, opening, end));
+    const bool is_past_all_data =
+        opening.is_trusted_as_qemu() && request_.offset >= opening.handle->size();
+    const bool may_append = request_.may_append(opening.has_safe_sectors() || is_past_all_data);
     ByteRange changed = request_.range();
     Status status;
     if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
@@ -153,9 +184,6 @@ class MountRequest final : public FrontEnd {
     if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);
     if (status) co_await pass_on_write(filesystem_, opening, request_.offset + request_.bytes);
     if (status && request_.is_synchronous()) status = co_await opening.handle->sync();
-    if (failed_with(status, Code::busy) || failed_with(status, Code::superseded))
-      co_await explain_missing_ticket(filesystem_, opening);
-    if (!status) note_failed_write(filesystem_, opening);
     co_return status;
   }
 
@@ -211,7 +239,7 @@ std::optional<DataRequest> DataRequest::parse(KeptRequests::Buffer& buffer) {
 
 bool DataRequest::needs_no_order(const SharedOpening& shared) const {
   if (operation != Operation::write) return true;
-  if (!may_append(shared.is_trusted_as_qemu))  // but it may be a piece of one that grows the file
+  if (!may_append(shared.has_safe_sectors))  // but it may be a piece of one that grows the file
     return shared.bounds && offset + bytes <= shared.bounds->last_seen;
   return shared.bounds &&
          (offset + bytes <= shared.bounds->least || !guard("worker_leaves_appends_to_the_core"));
@@ -219,9 +247,9 @@ bool DataRequest::needs_no_order(const SharedOpening& shared) const {
 
 // RWF_APPEND leaves no trace in a request, but QEMU never uses it. We rely on that only where we
 // must: aio=native would pass an EINTR to the guest, and aio=io_uring can hang at one.
-bool DataRequest::may_append(bool is_trusted_as_qemu) const {
+bool DataRequest::may_append(bool has_safe_sectors) const {
   const bool is_whole_sectors = offset % sector_bytes == 0 && bytes % sector_bytes == 0;
-  return !is_trusted_as_qemu || !is_whole_sectors || (flags & O_APPEND);
+  return !has_safe_sectors || !is_whole_sectors || (flags & O_APPEND);
 }
 
 // With direct_io, the kernel leaves O_DSYNC to us. It sets it for O_SYNC and RWF_DSYNC too.

@@ -20,7 +20,7 @@ struct DataRequest {
 
   // It cannot be a piece of an append, so it may overtake any other request.
   bool needs_no_order(const SharedOpening& shared) const;
-  bool may_append(bool is_trusted_as_qemu) const;
+  bool may_append(bool has_safe_sectors) const;
   bool is_synchronous() const;
   ByteRange range() const { return {offset, offset + std::max(bytes, 1U) - 1}; }
   iovec data() const;  // of a write

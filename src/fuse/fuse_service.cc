@@ -11,13 +11,14 @@
 #include "base/completion.h"
 #include "base/hooks.h"
 #include "fuse/held_up.h"
+#include "fuse/leaseless_locks.h"
 #include "fuse/reader_rotation.h"
 #include "fuse/request.h"
 
 namespace atsfs::fuse {
 namespace {
 
-constexpr Duration gap_between_keepers = 200ms;
+constexpr Duration gap_between_keepers = 200ms, gap_between_tendings = 1s;
 
 std::string mount_options(const FuseOptions& options) {
   char* source = nullptr;
@@ -80,6 +81,7 @@ class FuseService final : public Service {
     co_await readers_->start();
     // Only now, or the keeper's patience would never run out with daemons that die before this.
     tasks_.spawn(keep_a_keeper());
+    requests_.spawn(tend_locks());
     co_return ok();
   }
 
@@ -89,6 +91,7 @@ class FuseService final : public Service {
     co_await filesystem_->size_refresher.stop();
     co_await filesystem_->notices.stop();
     connection_->stopping = true;
+    stop_requested_.notify_all();
     if (keeper_.is_open()) keeper_.cancel();
     co_await readers_->stop();
     (void)co_await tasks_.join();
@@ -192,6 +195,13 @@ class FuseService final : public Service {
     }
   }
 
+  Task<> tend_locks() {
+    while (!connection_->stopping) {
+      co_await stop_requested_.wait_for(gap_between_tendings);
+      if (!connection_->stopping) co_await tend_leaseless_locks(filesystem_->files);
+    }
+  }
+
   void note_end(int error) {
     if (error != ENODEV) spdlog::error("cannot read /dev/fuse: {}", std::strerror(error));
     options_.on_unmounted();
@@ -232,6 +242,7 @@ class FuseService final : public Service {
   std::optional<Intake> intake_;
   std::optional<ReaderRotation> readers_;
   asio::posix::stream_descriptor keeper_;  // the KeptMount's
+  Signal stop_requested_{host_.loop()};
   TaskGroup tasks_, requests_{host_.loop()};
 };
 

@@ -8,6 +8,7 @@
 #include "fuse/backing_files.h"
 #include "fuse/changes.h"
 #include "fuse/guest_tickets.h"
+#include "fuse/leaseless_locks.h"
 #include "fuse/lock_table.h"
 #include "fuse/qemu_locks.h"
 #include "fuse/request.h"
@@ -67,6 +68,9 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
   } else if (is_qemus_byte(wanted.range)) {
     if (!is_excused(request, opening)) CO_TRY(co_await opening.handle->vouch());
     CO_TRY(co_await end_unlocked_hold(opening));
+    CO_ASSIGN(const bool is_welcome,
+              co_await show_leaseless_locks(request.filesystem.host, opening));
+    if (!is_welcome) conflict = LockedRange{qemus_bytes, true};
   } else {
     UserQuota& quota = request.filesystem.files.quota();
     if (quota.is_used_up(wanted.user, Kind::lock)) co_return request.reply_errno(ENOLCK);

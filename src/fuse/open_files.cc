@@ -202,7 +202,7 @@ void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
   shared.disk = &opening.disk;
   shared.changes = &opening.changes;
   shared.is_qemus = is_qemus(opening);
-  shared.is_trusted_as_qemu = opening.is_trusted_as_qemu();
+  shared.has_safe_sectors = opening.has_safe_sectors();
   shared.pages = opening.file.pages.get();
   if (shared != opening.shared) shared_.put(opening.id(), opening.shared = std::move(shared));
 }

@@ -38,7 +38,10 @@ struct Marks {
   bool is_given_up = false;     // no resume is to be waited for
   bool has_truncated = false;   // since its last seek to the end
   bool is_yet_to_seek = false;  // as QEMU does after its first open of a file
-  uint32_t user = 0;            // who opened it
+  // Under this host's writer lease, the kernel's size was no less than the file's, and no other
+  // node has added data since. So no append through it can land on another's.
+  bool knows_the_end = false;
+  uint32_t user = 0;    // who opened it
   uint32_t opener = 0;  // the thread that has opened it to write, and may still be in that call
   // What its last seek to the end was told, until one of QEMU's locks has vouched for that.
   std::optional<uint64_t> sought_end;
@@ -70,8 +73,12 @@ struct Opening {
   std::vector<Opening*> of_its_process() const;  // of this file, but those that are closing
   bool may_be_resumed() const;
   Program program() const { return handle->token().program; }
-  // Its whole sectors are never appends, and it passes no bad pointers. See changes.h.
+  // It passes no bad pointers, and goes by its seeks. See changes.h.
   bool is_trusted_as_qemu() const { return is_part_of_qemu(program()); }
+  // Its whole sectors need no judging. Once a peer has written, it is refused altogether.
+  bool has_safe_sectors() const {
+    return is_trusted_as_qemu() && marks.knows_the_end && !handle->takes_turns();
+  }
   OpeningId id() const { return number; }
   LockOwner stand_in() const { return {number.value}; }  // see lock_for_guest()
   bool is_locked_for_its_guest() const;

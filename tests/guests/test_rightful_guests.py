@@ -129,4 +129,4 @@ def test_a_removal_that_is_refused_holds_up_no_write(cast):
             began = time.monotonic()
             writer.do("os.pwrite(f, b'B' * 512, os.fstat(f).st_size)")
             slowest = max(slowest, time.monotonic() - began)
-    expect(slowest < 3, f"a write took {slowest:.1f} s")
+    assert slowest < 3

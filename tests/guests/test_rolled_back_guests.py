@@ -8,7 +8,6 @@ from cast import fence, peek
 from lab_host import RESTART
 from machines import VHOST
 from mounted import MiB, run
-from processes import wait_until
 from test_stale_guests import WRITE, assert_cannot_move, images, linux_guest, verdict, wait_until_free, writing
 
 

@@ -210,7 +210,8 @@ def test_nor_is_an_old_source_whose_export_was_just_forced_off(cast):
     fleet = cast.fleet(cast.lab())
     fleet.create_image(VHOST)
     lab, (host, peer) = fleet.lab, fleet.lab.hosts
-    write, there = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock oflag=direct conv=fsync", peer.mount / "disk"
+    there = peer.mount / "disk"
+    write = "yes {} | dd of=/dev/vda bs=4096 count=1 iflag=fullblock oflag=direct conv=fsync"
     stale = fleet.wake(host, VHOST)
     stale.run(write.format("A"))
     first = fleet.target(peer, VHOST, arguments=["-S"])

@@ -3,14 +3,11 @@
 import itertools
 import os
 import signal
-import sys
 import time
 
-from bare_qemu import blockdev
 from cast import outcome, place_of_write
 from lab_host import RESTART
 
-from imitation import executable
 from known_issues import expect, known_issue
 from mounted import MiB, allocated
 from processes import wait_until
@@ -51,17 +48,6 @@ def test_a_reservation_outlives_a_crash(cast):
     lab.atsfs("evict", peer.mount, host.name)
     cast.holder(peer.mount / "file").do(SAVE.format("B"))
     expect(allocated(peer.mount / "file") >= 64 * MiB, "the reserved space is gone")
-
-
-@known_issue("a guest's locks stay out of the lock record, and only a lease stands for them")
-def test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock(cast):
-    host, peer = cast.lab().hosts
-    (host.mount / "image").write_bytes(bytes(MiB))
-    cast.qemu(blockdev(host.mount / "image", more=",read-only=on,force-share=on"))
-    local, remote = (cast.holder(each.mount / "image") for each in (host, peer))
-    lock = "set_lock(f, fcntl.F_WRLCK, 0, length=0)"
-    assert local.ask(lock) is not None
-    expect(remote.ask(lock) is not None, "both hold their locks")
 
 
 @known_issue("the kernel grants a directory's lock by itself")
@@ -210,18 +196,3 @@ def test_a_stalled_write_outlasts_seventeen_restarts(cast):
         host.kill_daemon(RESTART).start()
     lab.san.clear(stall)
     expect(writer.answer() is None, "the write failed")
-
-
-@known_issue("RWF_APPEND leaves no trace in a request, and QEMU's whole sectors are trusted")
-def test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data(cast, monkeypatch):
-    host, peer = cast.lab().hosts
-    theirs = cast.program(peer.mount)
-    with monkeypatch.context() as patch:
-        patch.setattr(sys, "executable", str(executable()))
-        ours = cast.program(host.mount)
-    (peer.mount / "log").write_bytes(b"0" * 512)
-    ours.do("f = os.open('log', os.O_RDWR)")
-    theirs.do("with opened('log', os.O_WRONLY | os.O_APPEND) as f: os.write(f, b'P' * 512); os.fsync(f)")
-    ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)")
-    ours.do("os.close(f)")
-    expect((peer.mount / "log").read_bytes()[512:513] == b"P", "the peer's append is overwritten")

@@ -1,0 +1,79 @@
+"""What QEMU's executable is spared costs no other program its data or its lock."""
+
+import sys
+
+import pytest
+from bare_qemu import blockdev, drive
+from cast import create, fence
+from imitation import executable
+from lab_host import RESTART
+from mounted import MiB
+from processes import wait_until
+
+APPEND = "with opened('log', os.O_WRONLY | os.O_APPEND) as f: os.write(f, b'P' * 512); os.fsync(f)"
+LOCK_ALL = "set_lock(f, fcntl.F_WRLCK, 0, length=0)"
+ONLY_LOOKS = ",read-only=on,force-share=on"
+
+
+@pytest.mark.parametrize("before", ["nothing", "a turn under a lock", "an export"])
+def test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data(cast, monkeypatch, before):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "executable", str(executable("qemu-io")))  # a guest would keep the peer out
+        ours = cast.program(host.mount)
+    (peer.mount / "log").write_bytes(b"0" * 512)
+    path = host.directory / "file" if before == "an export" else "log"
+    if before == "an export":
+        lab.atsfs("export", host.mount / "log", "--file", path)
+    ours.do(f"f = os.open('{path}', os.O_RDWR)")
+    if before == "an export":
+        ours.do("os.pwrite(f, b'1' * 512, 0)")
+    if before == "a turn under a lock":
+        ours.do("fcntl.lockf(f, fcntl.LOCK_EX, 1); os.pwrite(f, b'1' * 512, 0); fcntl.lockf(f, fcntl.LOCK_UN, 1)")
+    cast.program((host if before == "an export" else peer).mount).do(APPEND)
+    assert ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)") == 512
+    ours.do("os.close(f)")
+    assert (peer.mount / "log").read_bytes()[512::512] == b"PQ"
+
+
+def test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock(cast):
+    host, peer = cast.lab().hosts
+    (host.mount / "image").write_bytes(bytes(MiB))
+    cast.qemu(blockdev(host.mount / "image", more=",read-only=on,force-share=on"))
+    local, remote = (cast.holder(each.mount / "image") for each in (host, peer))
+    assert local.ask(LOCK_ALL) is not None
+    assert remote.ask(LOCK_ALL) is not None
+
+
+def test_it_is_kept_out_by_one_too_and_keeps_its_own_until_it_ends(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    disk = blockdev(create(host.mount / "image"), more=ONLY_LOOKS)
+    remote = cast.holder(peer.mount / "image").do(LOCK_ALL)
+    assert cast.qemu(disk).status() == "ended"
+    remote.do("set_lock(f, fcntl.F_UNLCK, 0, length=0)")
+    guest = cast.qemu(disk)
+    host.kill_daemon(RESTART).start()
+    assert remote.ask(LOCK_ALL) is not None
+    fence(lab, host)
+    lab.atsfs("resume", host.mount)
+    assert remote.ask(LOCK_ALL) is not None and guest.reads("\0", 0)
+    guest.quit()
+    wait_until(lambda: remote.ask(LOCK_ALL) is None, "the guest's lock to end")
+
+
+@pytest.mark.parametrize("more", ["", ",read-only=on"])
+def test_a_migration_needs_no_write_of_the_lock_record(cast, more):
+    def disk(host):
+        arguments = drive(host.mount / "image", "qcow2")
+        return [arguments[0], arguments[1] + more, *arguments[2:]]
+
+    lab = cast.lab()
+    create(lab.hosts[0].mount / "image", "qcow2")
+    source, target = cast.qemu(disk(lab.hosts[0])), cast.target(disk(lab.hosts[1]))
+    record = lab.json("inspect", lab.url, "locks", "/image")["records"][0]
+    lab.san.fault("no-space", op="compare_and_write", sectors=f"{record['sector']}+1")
+    assert source.migrates_to(target)
+    wait_until(lambda: target.status() != "inmigrate", "the switchover", 120)
+    assert target.status() == "running" and target.reads("\0", 0)
