@@ -291,6 +291,12 @@ std::vector<StoppedDisk> Daemon::stopped_disks() {
   return disks;
 }
 
+std::vector<Handle*> Daemon::guests_handles(FileId file) {
+  std::vector<Handle*> handles;
+  for (const auto& service : services_) service->list_guests_handles(file, handles);
+  return handles;
+}
+
 std::set<Process> Daemon::stopped_guests() {
   std::set<Process> guests;
   for (const StoppedDisk& disk : stopped_disks()) guests.insert(disk.process);

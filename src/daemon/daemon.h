@@ -52,6 +52,7 @@ class Daemon final : public Host {
   Json state();
   // Valid until the next wait.
   std::vector<StoppedDisk> stopped_disks();
+  std::vector<Handle*> guests_handles(FileId file);  // likewise
   std::set<Process> stopped_guests();
 
   EventLoop& loop() override { return loop_; }

@@ -77,7 +77,7 @@ Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock
     allowed = co_await locks->check_guest_is_welcome();
   }
   if (allowed && !waits) allowed = check_sought_end(opening);
-  if (allowed && lock.range == qemu_writes) allowed = opening.handle->begin_run({});
+  if (allowed && lock.range == qemu_writes) allowed = opening.handle->begin_run();
   if (!allowed) CO_TRY(co_await give_up_unlocked_leases(opening.file));
   if (allowed && opening.access() != Access::none) filesystem.files.forget_seek(opening);
   co_return allowed;

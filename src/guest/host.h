@@ -52,9 +52,8 @@ Task<Status> check_welcome(Volume& volume, Handle& handle, std::shared_ptr<ByteL
 struct StoppedDisk {
   Process process;
   FileId file;
-  bool is_guests = true;           // else an ordinary program has it open, or it is a guest's log
-  bool is_suspended = true;        // else it only stands in the way of its guest's other disks
-  std::optional<GuestsHold> hold;  // if its guest may write it
+  bool is_guests = true;     // else an ordinary program has it open, or it is a guest's log
+  bool is_suspended = true;  // else it only stands in the way of its guest's other disks
   // Readies it for a resume in `volume`, without waiting.
   std::function<Result<Handle*>(std::shared_ptr<Volume> volume)> attach;
   std::function<Task<Status>()> lock_again;  // the resume's last step; may be empty
@@ -83,8 +82,8 @@ class Service {
   virtual bool has_writer_on_a_socket(FileId) { return false; }
   // They are valid until the next wait or, once attached, until their resume has ended.
   virtual void list_stopped_disks(std::vector<StoppedDisk>&) {}
-  // Those that may write a file, have no lease, and could be migrated with no call that we see.
-  virtual void list_idle_guests(std::vector<Token>&) {}
+  // Those that have been shown a credential. They are valid until the next wait.
+  virtual void list_guests_handles(FileId, std::vector<Handle*>&) {}
 };
 
 }  // namespace atsfs

@@ -24,6 +24,8 @@ class LeftVouchers {
   void cancel(FileId file);  // likewise
   // The same process gets it again, as after a probe of the image or a restart of the daemon.
   std::optional<Credential> take(FileId file, Process process);
+  void use_up(FileId file, Process process) { erase({file, process}); }  // it has held the file
+  bool has(FileId file) const { return left_.contains({file, std::nullopt}); }  // for the next
   // Call it before the first take() of each incarnation, and then about once a second.
   void age(const Volume& volume);
 

@@ -101,6 +101,7 @@ void LinkWatch::disown(Handle& handle) {
   const auto owner = owners_.extract(&handle);
   if (!owner) return;
   save(*owner.mapped());
+  if (handle.token().guest.has_held) host_.vouchers().use_up(handle.id(), owner.mapped()->process);
   owner.mapped()->disks.erase(&handle);
 }
 
@@ -151,6 +152,7 @@ Task<> LinkWatch::look(Guest& guest) {
 Task<> LinkWatch::note_start(Handle& handle) {
   const std::shared_ptr<Guest> guest = guest_of(handle);
   if (!guest) co_return;
+  guest->disks.at(&handle).is_paused = false;
   ++guest->starts;
   guest->newest.clear();
   guest->history.too_old.reset();
@@ -167,11 +169,18 @@ Task<Instant> LinkWatch::note_stop(Handle& handle) {
   co_return std::min(guest->newest_since, runtime_.now() - guest->least_age) + time_to_be_seen;
 }
 
+void LinkWatch::note_pause(Handle& handle) {
+  if (const std::shared_ptr<Guest> guest = guest_of(handle))
+    guest->disks.at(&handle).is_paused = true;
+  changed_.notify_all();
+}
+
 // One name will do for all its disks. A migration within this host needs none.
 bool LinkWatch::may_be_leaving(const Guest& guest) const {
   return std::ranges::any_of(guest.disks, [&](const auto& disk) {
     Handle& handle = *disk.first;
     const Token& token = handle.token();
+    if (disk.second.is_paused && token.guest.is_holding) return !handle.is_suspended();
     const bool has_it = token.guest.is_holding || !token.guest.has_held;
     if (token.access != Access::none || !token.guest.credential.names_a_hold() || !has_it ||
         handle.is_suspended())

@@ -180,28 +180,6 @@ bool is_qemu(Process process) {
   return name.starts_with("qemu") || name == "kvm";
 }
 
-std::vector<Process> take_census() {
-  std::vector<Process> census;
-  const uint64_t now = start_time(getpid());
-  std::error_code error;
-  for (std::filesystem::directory_iterator next("/proc", error), end; next != end;
-       next.increment(error)) {
-    const auto id = pid_t(std::strtol(next->path().filename().c_str(), nullptr, 10));
-    const FileDescriptor pidfd = open_pidfd(id);
-    if (!pidfd) continue;
-    const uint64_t number = number_of(pidfd);
-    census.push_back({id, number != 0 ? number : now});
-  }
-  return census;
-}
-
-bool is_among(const std::vector<Process>& census, Process process) {
-  const auto found = std::ranges::find(census, process.id, &Process::id);
-  if (found == census.end()) return false;
-  const bool has_numbers = number_of(open_pidfd(getpid())) != 0;
-  return has_numbers ? process.birth == found->birth : process.birth <= found->birth;
-}
-
 Status end_process(Process process) {
   // First, so that the signal cannot reach a later process with the same id.
   const FileDescriptor pidfd = open_pidfd(process.id);

@@ -46,10 +46,6 @@ Task<bool> is_ending(Runtime& runtime, Process process);
 std::string name_of(Process process);
 // By its name, which is a sign and no proof (machine/programs.h). Proxmox calls it "kvm".
 bool is_qemu(Process process);
-// Every process that lives now. Before Linux 6.9 each has this one's birth, and so stands for
-// itself only by is_among(). Since then, births have no order.
-std::vector<Process> take_census();
-bool is_among(const std::vector<Process>& census, Process process);
 // With SIGKILL. It is no error if the process has ended already. Never for the daemon.
 Status end_process(Process process);
 

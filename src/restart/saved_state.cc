@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
-#include <sstream>
-
 #include "base/hooks.h"
 #include "restart/memory_file.h"
 #include "restart/spare_witness.h"
@@ -17,7 +15,6 @@ namespace fs = std::filesystem;
 // In the run directory. Up to version 9 this file also held writes that no flush had covered.
 constexpr const char* restart_record_file = "unflushed";
 const char* directory_of(RecordKind kind) {
-  if (kind == RecordKind::census) return "census";
   if (kind == RecordKind::vouchers) return "vouchers";
   if (kind == RecordKind::links) return "links";
   if (kind == RecordKind::lives) return "lives";
@@ -69,23 +66,14 @@ Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::
   ASSIGN(MappedMemory::Witnesses witnesses, find_witnesses(lock, state->descriptors_));
   ASSIGN(state->restart_record_,
          MappedMemory::open(run_directory / restart_record_file, std::move(witnesses)));
-  if (state->restart_record_->was_an_older_copy()) state->save_a_census();
-  state->load_census();
+  // A word that is put back would let in a guest about which it was not given.
+  if (state->restart_record_->was_an_older_copy()) {
+    for (const RecordKind kind : {RecordKind::vouchers, RecordKind::links}) {
+      const RecordFiles records = state->records(kind);
+      for (const std::string& name : records.names()) records.erase(name);
+    }
+  }
   return state;
-}
-
-void SavedState::save_a_census() {
-  census_ = take_census();
-  std::string text;
-  for (Process process : census_) text += fmt::format("{} {}\n", process.id, process.birth);
-  if (const Status saved = records(RecordKind::census).save("latest", text); !saved)
-    spdlog::error("the next daemon will trust the run directory: {}", saved.error().message);
-}
-
-void SavedState::load_census() {
-  if (!census_.empty()) return;
-  std::istringstream text(records(RecordKind::census).load("latest"));
-  for (Process process; text >> process.id >> process.birth;) census_.push_back(process);
 }
 
 RecordFiles SavedState::records(RecordKind kind) const {

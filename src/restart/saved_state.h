@@ -44,7 +44,6 @@ enum class RecordKind {
   lives,
   unexported_guests,
   forced_off_guests,
-  census,
   vouchers,
   links
 };
@@ -59,9 +58,6 @@ class SavedState {
   FdStore& descriptors() { return descriptors_; }
   RecordFiles records(RecordKind kind) const;
   LastingMemory& restart_record() { return *restart_record_; }
-  // The processes that lived when the directory was last found to be an older copy, or to have been
-  // removed since the boot. Any of them may be a guest that it has no record of.
-  const std::vector<Process>& census() const { return census_; }
 
   // Every front end has started, so a descriptor that none has claimed is let go.
   void end_restoring();
@@ -70,13 +66,10 @@ class SavedState {
   SavedState(EventLoop& loop, std::filesystem::path run_directory, StoredFds inherited)
       : run_directory_(std::move(run_directory)), descriptors_(loop, std::move(inherited)) {}
   Status drop_files_of_another_version(HostLock& lock) const;
-  void save_a_census();
-  void load_census();
 
   const std::filesystem::path run_directory_;
   FdStore descriptors_;
   std::shared_ptr<MappedMemory> restart_record_;
-  std::vector<Process> census_;
 };
 
 }  // namespace atsfs
