@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "base/hooks.h"
-#include "daemon/lives.h"
 #include "daemon/lun_commands.h"
 #include "daemon/readings.h"
 #include "daemon/resume.h"
@@ -114,11 +113,7 @@ Task<Status> Daemon::run() {
   std::vector<InheritedFile> inherited_files;
   for (const auto& service : services_) service->list_inherited_files(inherited_files);
   const bool is_successor = options_.has_inherited_mount || !inherited_files.empty();
-  const RecordFiles lives = saved_state_.records(RecordKind::lives);
-  std::vector<Incarnation> earlier_lives;
-  if (is_successor) earlier_lives = load_lives(lives);
-  CO_TRY(co_await rejoiner_.join(std::move(inherited_files), earlier_lives));
-  save_lives(lives, std::move(earlier_lives), volume()->incarnation());
+  CO_TRY(co_await rejoiner_.join(std::move(inherited_files)));
   vouchers_.age(*volume());
   std::shared_ptr<Volume> heir = volume();
   TaskGroup rejoining(loop_);
@@ -234,7 +229,6 @@ Task<Status> Daemon::stay_joined() {
     if (mount_ && !stopping_) announce_stopped_guests();
   };
   auto begin_anew = [this] {
-    save_lives(saved_state_.records(RecordKind::lives), {}, volume()->incarnation());
     vouchers_.age(*volume());
     if (mount_ && !stopping_) announce_stopped_guests();
   };

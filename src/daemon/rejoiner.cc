@@ -67,14 +67,11 @@ Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
   co_return status;
 }
 
-Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files,
-                            std::vector<Incarnation> earlier_lives) {
+Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
   ATSFS_ASSERT(!life_);
   mount_options_.inherited_files = std::move(inherited_files);
-  mount_options_.earlier_lives = std::move(earlier_lives);
   auto life = co_await begin_life();
   mount_options_.inherited_files.clear();
-  mount_options_.earlier_lives.clear();
   mount_options_.last_outline = {};
   CO_ASSIGN(life_, std::move(life));
   // The operator vouched for the outage that is over, not for the next.

@@ -17,8 +17,7 @@ class Rejoiner {
  public:
   Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role = KeyKind::host);
 
-  Task<Status> join(std::vector<InheritedFile> inherited_files = {},
-                    std::vector<Incarnation> earlier_lives = {});
+  Task<Status> join(std::vector<InheritedFile> inherited_files = {});
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.
   Task<Status> stay_joined(
       std::function<void(Incarnation)> on_fence, std::function<void()> on_rejoin = [] {});

@@ -5,7 +5,7 @@
 #include "base/hooks.h"
 #include "fuse/guest_tickets.h"
 #include "fuse/lock_table.h"
-#include "image/image.h"
+#include "image/tickets.h"
 
 namespace atsfs::fuse {
 namespace {

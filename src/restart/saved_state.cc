@@ -17,7 +17,6 @@ constexpr const char* restart_record_file = "unflushed";
 const char* directory_of(RecordKind kind) {
   if (kind == RecordKind::vouchers) return "vouchers";
   if (kind == RecordKind::links) return "links";
-  if (kind == RecordKind::lives) return "lives";
   if (kind == RecordKind::unexported_guests) return "unexported";
   if (kind == RecordKind::forced_off_guests) return "forced-off";
   return kind == RecordKind::exports ? "exports" : "guests";

@@ -41,7 +41,6 @@ Status check_saved_state_version(uint64_t version, const std::filesystem::path& 
 enum class RecordKind {
   exports,
   guest_files,
-  lives,
   unexported_guests,
   forced_off_guests,
   vouchers,
