@@ -61,6 +61,7 @@ Task<Status> HoldKeeper::renew(User& user) {
     enter_ticket(next, guest.credential.ticket, false, lease_holder_.written_in());
     make_latest(next, session.has(Feature::tickets) ? guest.drawn : Ticket{});
     next.handoffs += session.has(Feature::handoffs);
+    next.taken_back = bool(next.successor);
     // An older host's target needs no more than the name to ask for the file.
     if (!session.has(Feature::tickets)) forget_successor(next);
   }));

@@ -87,8 +87,8 @@ bool is_kept_from_reader(const LeaseRecord& lease, const LeaseContext& context,
 
 bool may_have_arrived_unseen(const LeaseRecord& lease, const LeaseContext& context) {
   const Incarnation successor = successor_of(lease, context);
-  return lease.is_name_only && lease.awaits_release && !lease.is_locked && successor &&
-         lease.writer != successor && !context.registry.has_ended(lease.writer) &&
+  return lease.is_name_only && lease.awaits_release && !lease.is_locked && !lease.taken_back &&
+         successor && lease.writer != successor && !context.registry.has_ended(lease.writer) &&
          guard("name_is_not_replaced_under_its_guest");
 }
 

@@ -50,29 +50,6 @@ TEST(Token, AViewWithoutALeaseExcusesNothing) {
   EXPECT_EQ(having_seen(left, view), left);
 }
 
-TEST(Token, AGuestThatHandedOverIsRefusedEvenAfterAWriteOfItsOwnHost) {
-  Token source = holder();
-  source.has_run = source.has_handed_over = true;
-  source.seen_at_hand_over = {4};
-  EXPECT_EQ(judge(source, written(4, first_life), Occasion::run), Verdict::go_on);
-  EXPECT_EQ(judge(source, written(5, first_life), Occasion::run), Verdict::written_since_hand_over);
-}
-
-TEST(Token, ATargetRunsOnlyNextAfterItsSource) {
-  auto verdict = [](uint32_t tenure, Migration migration, bool has_run = false) {
-    Finding disk = written(tenure, peer);
-    disk.migration = migration;
-    return judge({.has_run = has_run}, disk, Occasion::run);
-  };
-  EXPECT_EQ(verdict(9, {}), Verdict::go_on);
-  EXPECT_EQ(verdict(4, {.source{4}}), Verdict::go_on);
-  EXPECT_EQ(verdict(5, {.source{4}}), Verdict::written_since_arrival);
-  EXPECT_EQ(verdict(5, {.source{4}}, true), Verdict::go_on);
-  EXPECT_EQ(verdict(4, {.source{4}, .has_run_on = true}), Verdict::source_ran_on);
-  EXPECT_EQ(verdict(5, {{4}, true, true, false}), Verdict::go_on);
-  EXPECT_EQ(verdict(5, {{4}, true, true, true}), Verdict::written_since_arrival);
-}
-
 TEST(Token, ARestartNeedsTheLineageAndNoWritesButItsOwn) {
   auto verdict = [](const Token& token, uint32_t tenure, Incarnation writer) {
     return judge(token, written(tenure, writer, next_life), Occasion::restart);
@@ -89,19 +66,15 @@ TEST(Token, ARestartNeedsTheLineageAndNoWritesButItsOwn) {
   EXPECT_EQ(verdict(fenced, 3, peer), Verdict::taken_over);
 }
 
-TEST(Token, AGuestThatHandedOverComesBackAfterATakeoverButRunsOnlyIfNobodyWrote) {
+TEST(Token, AGuestThatHandedOverComesBackAfterATakeover) {
   Token source = having_left(holder(), written(4, first_life));
   source.access = Access::none;
   source.has_run = source.has_handed_over = true;
-  source.seen_at_hand_over = {4};
   Finding untouched = after_a_takeover(4, first_life), clone = untouched;
   untouched.rival = {{99}, {5}};
   ++clone.lineage.history;
   EXPECT_EQ(judge(source, untouched, Occasion::comeback), Verdict::go_on);
   EXPECT_EQ(judge(source, clone, Occasion::comeback), Verdict::writes_lost);
-  EXPECT_EQ(judge(source, untouched, Occasion::run), Verdict::go_on);
-  EXPECT_EQ(judge(source, after_a_takeover(5, peer), Occasion::run),
-            Verdict::written_since_hand_over);
 }
 
 TEST(Token, AResumeNeedsEverythingToBeAsItWas) {
@@ -150,7 +123,7 @@ TEST(Token, SurvivesSavingAndRefusesWhatItDoesNotKnow) {
   Token token = holder();
   token.file = {{5}, 6};
   token.rival = {{1}, {2}};
-  token.seen_at_hand_over = {8};
+  token.guest = {.credential = Credential::of({8}), .drawn = {9}, .links = {{{1}, {2}}}};
   SavedToken saved = save(token);
   EXPECT_EQ(load_token(saved), token);
   saved.back() = 1;

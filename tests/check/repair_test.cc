@@ -253,7 +253,8 @@ TEST(Repair, KeepsWhatAnIntactLeaseKnowsOfThePast) {
     scene.edit<LeaseRecord>(address, [&](LeaseRecord& lease) {
       lease.has_root = loses_data;
       lease.handoffs = 5;
-      lease.last_arrival = 4;
+      lease.padding[0] = 4;
+      lease.ticket = lease.good[0] = {7};
       lease.last_sharing.count = 3;
     });
     const auto before = scene.peek<LeaseRecord>(address);
@@ -263,7 +264,9 @@ TEST(Repair, KeepsWhatAnIntactLeaseKnowsOfThePast) {
     EXPECT_TRUE(after.has_root);
     EXPECT_EQ(after.last_holder != before.last_holder, loses_data);
     EXPECT_EQ(after.handoffs, before.handoffs);
-    EXPECT_EQ(after.last_arrival, before.last_arrival);
+    EXPECT_EQ(after.padding, before.padding);
+    EXPECT_EQ(after.ticket, loses_data ? Ticket{} : before.ticket);
+    EXPECT_EQ(after.good[0], after.ticket);
     EXPECT_EQ(after.last_sharing, before.last_sharing);
   }
 }

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "image/image.h"
+#include "image/tickets.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/scenarios/silence.h"
 
@@ -19,12 +20,49 @@ CheckedFile& start_qemu(Stage& stage, size_t host, Program program = Program::in
 
 CheckedFile& start_guest(Stage& stage) {
   CheckedFile& image = stage.create(0, "image").open_for_writing();
+  tickets::show(image.handle(), Credential::needless());
   stage.populate(image, 0, 1);
   return image;
 }
 
 void name(Stage& stage, size_t on, const CheckedFile& image, const char* successor) {
   stage.must(stage.client(on).handoff(image.id(), successor, name_only));
+}
+
+CheckedFile& boot(Stage& stage, size_t host) {
+  CheckedFile& image = start_qemu(stage, host, Program::guest);
+  tickets::show(image.handle(), Credential::needless());
+  return image;
+}
+
+// As `atsfs handoff --here --from` does.
+Credential vouch(Stage& stage, size_t host, size_t source) {
+  CheckedFile& image = stage.open(host, "image");
+  name(stage, host, image, stage.cluster.machine(host).name.c_str());
+  const Credential credential =
+      stage.must(tickets::redeem(image.handle(), {.kind = Voucher::Kind::from_host,
+                                                  .host = stage.cluster.machine(source).name}),
+                 "migration");
+  stage.close(image);
+  return credential;
+}
+
+CheckedFile& start_target(Stage& stage, size_t host, Credential credential) {
+  CheckedFile& image = start_qemu(stage, host);
+  tickets::show(image.handle(), credential);
+  return image;
+}
+
+CheckedFile& start_target(Stage& stage, size_t host = 1, size_t source = 0) {
+  return start_target(stage, host, vouch(stage, host, source));
+}
+
+// It has its hold from the open.
+CheckedFile& boot_without_a_write(Stage& stage) {
+  stage.close(stage.create(2, "image"));
+  CheckedFile& image = boot(stage, 0);
+  stage.must(stage.referee.attempt(stage.life(0), image.id(), tickets::begin_hold(image.handle())));
+  return image;
 }
 
 void require_refused(Stage& stage, CheckedFile& image, const char* whose) {
@@ -40,7 +78,7 @@ SCENARIO(a_guest_with_no_locks_migrates_there_and_back) {
     stage.shift_phase();
     const size_t to = trip % 2;
     name(stage, trip / 2 % 2, *source, to == 0 ? "h0" : "h1");
-    CheckedFile& target = start_qemu(stage, to);
+    CheckedFile& target = start_target(stage, to, 1 - to);
     stage.must(source->zero((trip - 1) * block_bytes, block_bytes, ZeroMode::punch, true));
     stage.populate(*source, trip, 1);
     stage.must(target.verify());
@@ -56,42 +94,45 @@ SCENARIO(a_guest_with_no_locks_migrates_there_and_back) {
   stage.finish();
 }
 
-SCENARIO(only_a_named_hosts_new_handle_makes_a_source_let_go) {
+SCENARIO(only_the_holders_ticket_makes_a_source_let_go) {
   Silence stage(seed, 3);
-  CheckedFile& old = stage.create(1, "image").open_for_writing();
+  stage.close(stage.create(1, "image"));
+  CheckedFile& old = boot(stage, 1);
   stage.populate(old, 0, 1);
   stage.must(stage.client(1).handoff(old.id(), "h0", release));
-  CheckedFile &source = start_qemu(stage, 0), &target = start_qemu(stage, 1);
+  CheckedFile& source = boot(stage, 0);
   stage.populate(source, 0, 1);
   auto require_source_stays = [&](CheckedFile& other, const char* whose) {
     require_refused(stage, other, whose);
     stage.must(source.write(0, page_bytes), "P4");
   };
 
-  require_source_stays(target, "an unnamed host's");
-  name(stage, 1, source, "h1");
-  require_source_stays(start_qemu(stage, 2), "a third host's");
+  require_source_stays(start_target(stage, 1, Credential::missing()), "an unnamed host's");
+  CheckedFile& target = start_target(stage);
+  require_source_stays(start_target(stage, 1, Credential::missing()), "an untold target's");
+  require_source_stays(start_target(stage, 2, Credential::missing()), "a third host's");
+  require_source_stays(boot(stage, 1), "a new guest's");
   require_source_stays(old, "an earlier guest's");
   require(!stage.cluster.run(stage.open(1, "image").truncate(0)), "P4",
           "an open with O_TRUNC emptied a running guest's disk");
-  name(stage, 1, source, "");
-  require_source_stays(target, "a cancelled target's");
-  name(stage, 0, source, "h1");
+  stage.cluster.run(tickets::go_on(source.handle()));
+  require_source_stays(target, "a left-over target's");
+  CheckedFile& next = start_target(stage);
   stage.must(source.set_access(Access::exclusive));
-  require_source_stays(target, "under a lock, a target's");
+  require_source_stays(next, "under a lock, a target's");
   stage.finish();
 }
 
-SCENARIO(a_name_lets_in_no_program_but_an_incoming_guest) {
+SCENARIO(a_name_lets_in_no_program_without_the_ticket) {
   Silence stage(seed, 2);
   CheckedFile& source = start_guest(stage);
   name(stage, 1, source, "h1");
-  for (Program program :
-       {Program::unknown, Program::other, Program::qemu_img, Program::qemu_tool, Program::guest}) {
+  for (Program program : {Program::unknown, Program::other, Program::qemu_img, Program::qemu_tool,
+                          Program::guest, Program::incoming_guest}) {
     require_refused(stage, start_qemu(stage, 1, program), "a stranger's");
     stage.must(source.write(0, page_bytes), "P4");
   }
-  stage.must(start_qemu(stage, 1).write(0, page_bytes), "migration");
+  stage.must(start_target(stage).write(0, page_bytes), "migration");
   stage.finish();
 }
 
@@ -103,7 +144,7 @@ SCENARIO(a_source_lets_go_although_a_tool_once_locked_its_image) {
     if (closes) stage.close(tool);
     if (!closes) stage.must(tool.set_access(Access::none));
     name(stage, 1, source, "h1");
-    stage.must(start_qemu(stage, 1).write(0, page_bytes), "migration");
+    stage.must(start_target(stage).write(0, page_bytes), "migration");
     stage.finish();
   }
 }
@@ -113,12 +154,11 @@ SCENARIO(a_second_name_waits_for_the_end_of_the_first_source) {
   Silence stage(seed, 3);
   CheckedFile& first = start_guest(stage);
   const FileId image = first.id();
-  name(stage, 1, first, "h1");
-  CheckedFile& second = start_qemu(stage, 1);
-  const Status named = stage.cluster.run(stage.client(2).handoff(image, "h2", name_only));
+  CheckedFile& second = start_target(stage);
+  (void)stage.cluster.run(stage.client(2).handoff(image, "h2", name_only));
   stage.close(first);
-  if (!named) name(stage, 2, second, "h2");
-  CheckedFile& third = start_qemu(stage, 2);
+  stage.cluster.run_for(200ms);
+  CheckedFile& third = start_target(stage, 2, 1);
   stage.must(second.write(0, page_bytes), "migration");
   stage.cluster.run_for(3s);
   stage.must(third.write(0, page_bytes), "migration");
@@ -126,20 +166,19 @@ SCENARIO(a_second_name_waits_for_the_end_of_the_first_source) {
 }
 
 SCENARIO(a_name_passes_through_restarts_before_its_target_starts) {
-  for (bool is_cancelled : {false, true}) {
+  for (bool has_gone_on : {false, true}) {
     Silence stage(seed, 2);
     CheckedFile& source = start_guest(stage);
-    name(stage, 1, source, "h1");
+    const Credential left = vouch(stage, 1, 0);
     for (int restart = 0; restart < 3; ++restart) {
       stage.cluster.run_for(4min);
-      stage.cluster.machine(1).mount.earlier_lives.push_back(stage.life(1).volume().incarnation());
       stage.faults.crash(stage.life(1));
       stage.mount(1);
     }
-    if (is_cancelled) stage.must(stage.life(0).volume().cancel_handoff(source.id(), "h1"));
-    CheckedFile& target = start_qemu(stage, 1);
-    if (is_cancelled) require_refused(stage, target, "a cancelled target's");
-    if (!is_cancelled) stage.must(target.write(0, page_bytes), "migration");
+    if (has_gone_on) stage.cluster.run(tickets::go_on(source.handle()));
+    CheckedFile& target = start_target(stage, 1, left);
+    if (has_gone_on) require_refused(stage, target, "a left-over target's");
+    if (!has_gone_on) stage.must(target.write(0, page_bytes), "migration");
     stage.finish();
   }
 }
@@ -161,7 +200,7 @@ SCENARIO(a_source_that_has_let_go_stays_out_though_its_target_dies) {
   Silence stage(seed, 2);
   CheckedFile& source = start_guest(stage);
   name(stage, 0, source, "h1");
-  stage.begin(start_qemu(stage, 1).write(0, page_bytes));
+  stage.begin(start_target(stage).write(0, page_bytes));
   stage.wait_until([&] { return source.handle().token().has_let_go; }, "the source lets go");
   stage.faults.crash(stage.life(1));
   stage.cluster.run_for(40s);
@@ -187,11 +226,14 @@ SCENARIO(a_target_outwaits_a_source_that_has_stalled_or_died) {
     Silence stage(seed, 2);
     CheckedFile& source = start_guest(stage);
     stage.populate(source, 1, 2);
+    const Credential left = vouch(stage, 1, 0);
+    name(stage, 1, source, "");
+    stage.cluster.run_for(3s);
     if (dies) stage.faults.crash(stage.victim);
     if (!dies) stage.faults.stall(stage.victim, hold_in_fabric, 8s);
     const Duration began = stage.now();
     name(stage, 1, source, "h1");
-    CheckedFile& target = start_qemu(stage, 1);
+    CheckedFile& target = start_target(stage, 1, left);
     stage.must(target.verify());
     stage.must(target.write(0, page_bytes), "migration");
     require(stage.now() < began + (dies ? default_grace + 3s : 11s), "migration",
@@ -204,9 +246,8 @@ SCENARIO(a_target_outwaits_a_source_that_has_stalled_or_died) {
 // The source's host beats all the while.
 SCENARIO(a_target_outwaits_a_source_that_is_slow_to_let_go) {
   Silence stage(seed, 2);
-  CheckedFile& source = start_guest(stage);
-  name(stage, 1, source, "h1");
-  CheckedFile& target = start_qemu(stage, 1);
+  start_guest(stage);
+  CheckedFile& target = start_target(stage);
   stage.faults.hinder(
       stage.victim,
       {.effect = hold_reply, .scope = {.operations = {san::Operation::write}}, .duration = 4s});
@@ -273,14 +314,10 @@ SCENARIO(a_reader_does_not_chase_the_end_of_a_busy_journal) {
   stage.finish({});
 }
 
-// With no lock, a guest holds no lease on a disk that it has only read.
 SCENARIO(a_guest_may_first_write_to_a_disk_while_it_migrates) {
   for (Duration copying : {1s, 90s}) {
     Silence stage(seed, 3);
-    stage.close(stage.create(2, "image"));
-    CheckedFile& source = start_qemu(stage, 0);
-    name(stage, 1, source, "h1");
-    CheckedFile& target = start_qemu(stage, 1);
+    CheckedFile &source = boot_without_a_write(stage), &target = start_target(stage);
     require_refused(stage, start_qemu(stage, 2), "a third host's");
     stage.cluster.run_for(copying);
     stage.must(source.write(0, page_bytes), "migration");
@@ -293,20 +330,17 @@ SCENARIO(a_guest_may_first_write_to_a_disk_while_it_migrates) {
   }
 }
 
-// Its memory is older than the disk, though its host has never had the lease.
 SCENARIO(a_source_that_never_wrote_stays_out_once_its_target_has) {
   for (bool comes_back : {false, true}) {
     Silence stage(seed, 3);
-    stage.close(stage.create(2, "image"));
-    CheckedFile &source = start_qemu(stage, 0), &target = start_qemu(stage, 1);
-    name(stage, 1, source, "h1");
+    CheckedFile &source = boot_without_a_write(stage), &target = start_target(stage);
     stage.cluster.run_for(90s);
     stage.populate(target, 0, 1);
     if (comes_back) {
       name(stage, 1, source, "h0");
       require_refused(stage, source, "on a named host, an old source's");
       stage.must(target.write(0, page_bytes), "P4");
-      stage.populate(start_qemu(stage, 0), 0, 1);
+      stage.populate(start_target(stage, 0, 1), 0, 1);
     }
     stage.close(target);
     require_refused(stage, source, "a source's");
@@ -315,31 +349,14 @@ SCENARIO(a_source_that_never_wrote_stays_out_once_its_target_has) {
   }
 }
 
-// The second host's first write tells nothing against the third, which is its target.
-SCENARIO(a_disk_is_first_written_in_its_second_migration) {
-  Silence stage(seed, 3);
-  stage.close(stage.create(2, "image"));
-  CheckedFile& first = start_qemu(stage, 0);
-  name(stage, 1, first, "h1");
-  CheckedFile& second = start_qemu(stage, 1);
-  name(stage, 1, first, "h2");
-  CheckedFile& third = start_qemu(stage, 2);
-  stage.populate(second, 0, 1);
-  stage.cluster.run_for(3s);
-  stage.must(third.write(0, page_bytes), "migration");
-  stage.close(third);
-  require_refused(stage, first, "the first source's");
-  stage.finish();
-}
-
-SCENARIO(a_forgotten_name_lapses_but_a_long_migration_ends_well) {
+SCENARIO(a_forgotten_name_lets_no_stranger_in_but_a_long_migration_ends_well) {
   Silence stage(seed, 2);
   CheckedFile& source = start_guest(stage);
-  name(stage, 1, source, "h1");
+  const Credential left = vouch(stage, 1, 0);
   stage.cluster.run_for(9min);
-  CheckedFile& target = start_qemu(stage, 1);
+  CheckedFile& target = start_target(stage, 1, left);
   stage.cluster.run_for(2min);
-  CheckedFile& stranger = start_qemu(stage, 1);
+  CheckedFile& stranger = start_target(stage, 1, Credential::missing());
   require_refused(stage, stranger, "long after the name, a stranger's");
   stage.must(source.write(0, page_bytes), "P4");
   stage.close(stranger);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "image/tickets.h"
+
 namespace atsfs::sim {
 
 Task<Status> Guest::attach(Client& client, Place place, Access access) {
@@ -14,6 +16,7 @@ Task<Status> Guest::attach(Client& client, Place place, Access access) {
     }
   }
   CO_TRY(file);
+  tickets::show((*file)->handle(), Credential::needless());
   const Status held = co_await (access == Access::none ? (*file)->write(0, page_bytes)
                                                        : (*file)->set_access(access));
   if (!held || life().has_crashed()) {
