@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "daemon/daemon.h"
+#include "daemon/guest_commands.h"
 
 namespace atsfs {
 namespace {
@@ -24,66 +25,6 @@ Task<Result<Json>> activity(Daemon* daemon, Json) {
   co_return Json{{"nanoseconds", daemon->loop().now().time_since_epoch().count()},
                  {"requests_on_workers", daemon->activity().totals().requests_on_workers},
                  {"images", images}};
-}
-
-// A command of its own, for an older daemon would ignore a new field, and name that host.
-Task<Result<Json>> cancel_handoff(Daemon* daemon, Json request) {
-  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
-  CO_ASSIGN(const std::string host, field<std::string>(request, "to"));
-  const std::shared_ptr<Volume> volume = daemon->volume();
-  CO_TRY(co_await volume->cancel_handoff(FileId::from_inode_number(inode), host));
-  co_return Json::object();
-}
-
-Task<Result<Json>> handoff(Daemon* daemon, Json request) {
-  // As an older program asks for it.
-  if (field<bool>(request, "cancel").value_or(false)) {
-    CO_ASSIGN(const std::string named, field<std::string>(request, "to"));
-    if (!named.empty()) co_return co_await cancel_handoff(daemon, std::move(request));
-  }
-  CO_ASSIGN(uint64_t inode, field<uint64_t>(request, "inode"));
-  CO_ASSIGN(std::string host, field<std::string>(request, "to"));
-  CO_ASSIGN(bool name_only, field<bool>(request, "name_only"));
-  std::shared_ptr<Volume> volume = daemon->volume();
-  const FileId file = FileId::from_inode_number(inode);
-  CO_TRY(co_await volume->handoff(file, host,
-                                  name_only ? HandoffMode::name_only : HandoffMode::release));
-  co_return Json::object();
-}
-
-Task<Result<Json>> forget_lost_guests(Daemon* daemon, Json request) {
-  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
-  const std::shared_ptr<Volume> volume = daemon->volume();
-  CO_TRY(co_await volume->forget_stranded_guests(FileId::from_inode_number(inode)));
-  co_return Json::object();
-}
-
-// `source` is the guest's host, or empty for any other. Only there can its guest be asked about,
-// but a takeover also ends its lease, and only a resume brings that back.
-Task<Status> check_source(Daemon* daemon, FileId file, std::string source) {
-  if (source == daemon->host_name()) {
-    for (const StoppedDisk& disk : daemon->stopped_disks()) {
-      if (disk.file != file || !disk.is_guests) continue;
-      co_return fail(Code::fenced, "its guest, process {}, is stopped; try 'atsfs resume'",
-                     disk.process.id);
-    }
-    co_return ok();
-  }
-  const std::shared_ptr<Volume> volume = daemon->volume();
-  CO_ASSIGN(const std::string writer, co_await volume->writer_of(file));
-  if (!writer.empty() && (source.empty() || writer == source)) co_return ok();
-  if (source.empty()) source = "its host";
-  co_return fail(Code::fenced,
-                 "{} holds it, so its guest may remember an older disk. If {} was fenced, try "
-                 "'atsfs resume' there",
-                 writer.empty() ? "no host" : writer, source);
-}
-
-Task<Result<Json>> can_migrate(Daemon* daemon, Json request) {
-  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
-  const std::string source = field<std::string>(request, "from").value_or(daemon->host_name());
-  CO_TRY(co_await check_source(daemon, FileId::from_inode_number(inode), source));
-  co_return Json::object();
 }
 
 Task<Result<Json>> evict(Daemon* daemon, Json request) {
@@ -125,10 +66,7 @@ Task<Result<Json>> deadlines(Daemon* daemon, Json request) {
 void add_volume_commands(Daemon& daemon) {
   daemon.add_command("state", std::bind_front(state, &daemon));
   daemon.add_command("activity", std::bind_front(activity, &daemon));
-  daemon.add_command("handoff", std::bind_front(handoff, &daemon));
-  daemon.add_command("cancel_handoff", std::bind_front(cancel_handoff, &daemon));
-  daemon.add_command("forget_lost_guests", std::bind_front(forget_lost_guests, &daemon));
-  daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
+  add_guest_commands(daemon);
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));

@@ -16,10 +16,6 @@ enum class LocalWriters : char {
   guest = 'g',
 };
 
-// Likewise, the name of a host on which a guest that has lost the file may live. A new file in its
-// place would let that guest be migrated to it.
-inline constexpr const char* lost_guests_xattr = "system.atsfs.lost_guests";
-
 // While a lock of just this byte is held, nothing on this host can open the file for writing. So
 // `atsfs cp` can look for writers and then replace it, and none comes in between.
 inline constexpr ByteRange replacement_byte{uint64_t(1) << 62, uint64_t(1) << 62};

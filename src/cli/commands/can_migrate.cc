@@ -23,6 +23,21 @@ Status ask_daemon(const Options& options) {
   return ok();
 }
 
+// What a manager needs besides the verdict. A daemon that is fenced, or older, tells only some.
+Result<Json> describe(const std::string& image) {
+  ASSIGN(const Json state, call_through_restarts(image, {{"command", "state"}}));
+  ASSIGN(const MountEntry mount, find_mount(image));
+  ASSIGN(const uint64_t inode, file_at(image));
+  const Json request = {{"command", "ticket"}, {"inode", inode}, {"with_path", true}};
+  Json facts = call_through_restarts(image, request).value_or(Json::object());
+  facts.update({{"volume", state.value("volume", "")},
+                {"host", state.value("host", "")},
+                {"mountpoint", mount.mountpoint.string()},
+                {"control_socket", mount.control_socket().string()},
+                {"inode", inode}});
+  return facts;
+}
+
 // Whether it is in a volume that following `path` comes to a stop. It asks no volume anything,
 // since a host that is rejoining keeps each question waiting.
 bool stops_in_a_volume(fs::path path) {
@@ -63,16 +78,18 @@ Result<bool> is_on_a_volume(std::string& image) {
 Result<int> run(Options options) {
   const Result<bool> found = is_on_a_volume(options.image);
   const bool is_ours = found == true;
-  Json state = Json::object();
+  Json facts = Json::object();
   if (is_ours && options.json) {
-    ASSIGN(state, call_through_restarts(options.image, {{"command", "state"}}));
+    ASSIGN(facts, describe(options.image));
   }
   const Status verdict = is_ours ? ask_daemon(options) : found ? ok() : fail(found.error());
   if (options.json) {
-    print_json({{"can_migrate", verdict.has_value()},
-                {"problem", text_or_null(verdict ? "" : verdict.error().message)},
-                {"volume", text_or_null(state.value("volume", ""))},
-                {"host", text_or_null(state.value("host", ""))}});
+    OrderedJson json{{"can_migrate", verdict.has_value()},
+                     {"problem", text_or_null(verdict ? "" : verdict.error().message)}};
+    for (const char* key : {"volume", "host", "mountpoint", "control_socket", "inode", "path",
+                            "guests", "vouched_for"})
+      json[key] = facts[key];
+    print_json(json);
     return verdict ? 0 : 1;
   }
   if (!verdict) return fail(verdict.error().code, "{}: {}", options.image, verdict.error().message);

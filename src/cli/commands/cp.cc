@@ -63,20 +63,6 @@ Status keep_writers_out(int file, const std::string& path) {
   return has_writing_guest(file) ? fail(being_written(path)) : ok();
 }
 
-// Only this file's lease keeps such a guest from being migrated. An older daemon does not say.
-Status check_for_lost_guests(int file, const fs::path& path) {
-  std::array<char, 256> host;
-  const ssize_t length = fgetxattr(file, lost_guests_xattr, host.data(), host.size());
-  if (length == 0 || (length < 0 && errno == ENODATA)) return ok();
-  if (length < 0)
-    return fail_with_errno(Code::io, "cannot tell whether {} is in use", path.string());
-  return fail(Code::busy,
-              "a guest that lost {0} may still live on {1}. End what 'atsfs status' lists there. "
-              "If that host is away and its guest has ended, run 'atsfs handoff {0} "
-              "--forget-lost-guests'",
-              path.string(), std::string_view(host.data(), length));
-}
-
 // Its guest would go on, and lose all that it wrote to a file that no longer has a name. On atsfs
 // none can start while the result is open.
 Result<LockedFile> hold_for_replacement(const fs::path& path) {
@@ -94,7 +80,6 @@ Result<LockedFile> hold_for_replacement(const fs::path& path) {
   const std::optional<LocalWriters> writers = find_local_writers(file.number());
   if (writers == LocalWriters::program || writers == LocalWriters::guest)
     return fail(being_written(path));
-  TRY(check_for_lost_guests(file.number(), path));
   return file;
 }
 

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "cli/command.h"
+#include "cli/voucher_options.h"
 #include "export/export_record.h"
 #include "machine/file_mount.h"
 #include "machine/mount_table.h"
@@ -14,6 +15,7 @@ namespace fs = std::filesystem;
 struct Options {
   vhost::ExportOptions served{.wait = Duration::min()};
   std::string socket, file, owner;
+  VoucherOptions voucher;
 };
 
 // The daemon would wait for itself.
@@ -64,7 +66,10 @@ Result<int> run(Options options) {
 
   Json request = to_json(served);
   request["command"] = "export";
-  TRY(call_through_restarts(served.image, request));
+  if (options.voucher.is_given()) TRY(options.voucher.give(served.image));
+  const Result<Json> exported = call_through_restarts(served.image, request);
+  if (!exported && options.voucher.is_given()) (void)cancel_handoff_here(served.image);
+  TRY(exported);
   if (served.is_file) return announce_file(served);
   say("{} is exported. Give QEMU shared memory, and:\n"
       "  -chardev socket,id=disk0,path={},reconnect-ms=1000 -device "
@@ -102,6 +107,7 @@ Action define(CLI::App& app) {
   add_duration_option(
       app, "--wait", options->served.wait,
       "How long a starting guest waits for a live host to let go (10s; for a file, 0s)");
+  options->voucher.add_to(app);
   add_examples(app, {"atsfs export /srv/vms/db.qcow2 --file /run/db.disk",
                      "atsfs export /srv/vms/web.raw --socket /run/web.sock --owner libvirt-qemu"});
   return [options] { return run(*options); };

@@ -1,0 +1,148 @@
+#include "daemon/guest_commands.h"
+
+#include <functional>
+
+#include "daemon/daemon.h"
+#include "image/tickets.h"
+
+namespace atsfs {
+namespace {
+
+Result<FileId> file_in(const Json& request) {
+  ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  return FileId::from_inode_number(inode);
+}
+
+Task<Result<Json>> handoff(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  CO_ASSIGN(const std::string host, field<std::string>(request, "to"));
+  CO_ASSIGN(const bool name_only, field<bool>(request, "name_only"));
+  if (host.empty()) daemon->vouchers().cancel(file);
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->handoff(file, host,
+                                  name_only ? HandoffMode::name_only : HandoffMode::release));
+  co_return Json::object();
+}
+
+Task<Result<Json>> cancel_handoff(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  CO_ASSIGN(const std::string host, field<std::string>(request, "to"));
+  if (host == daemon->host_name()) daemon->vouchers().cancel(file);
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->cancel_handoff(file, host));
+  co_return Json::object();
+}
+
+Result<Voucher> voucher_in(const Json& request) {
+  if (field<bool>(request, "unchecked").value_or(false))
+    return Voucher{.kind = Voucher::Kind::unchecked};
+  if (const Result<std::string> host = field<std::string>(request, "from"))
+    return Voucher{.kind = Voucher::Kind::from_host, .host = *host};
+  ASSIGN(const std::string text, field<std::string>(request, "ticket"));
+  const std::optional<Ticket> ticket = parse_ticket(text);
+  if (!ticket) {
+    return fail(Code::invalid,
+                "'{}' is not a ticket; give the 16 digits that 'atsfs ticket' prints", text);
+  }
+  return Voucher{.kind = Voucher::Kind::ticket, .ticket = *ticket};
+}
+
+Task<Result<Credential>> redeem(std::shared_ptr<Volume> volume, FileId file, Voucher voucher) {
+  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(file));
+  const Result<Credential> credential = co_await tickets::redeem(*handle, voucher);
+  (void)co_await handle->close();  // it has changed no content
+  co_return credential;
+}
+
+Result<std::vector<Handle*>> handles_of(Daemon* daemon, FileId file, int32_t process) {
+  std::vector<Handle*> handles = daemon->guests_handles(file);
+  std::erase_if(handles,
+                [&](const Handle* handle) { return handle->token().process.id != process; });
+  if (handles.empty())
+    return fail(Code::not_found, "process {} is not a guest that has this image open", process);
+  return handles;
+}
+
+Task<Result<Json>> vouch(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  CO_ASSIGN(const Voucher voucher, voucher_in(request));
+  const Result<int32_t> process = field<int32_t>(request, "process");
+  if (process) CO_TRY(handles_of(daemon, file, *process));  // before the lease names this host
+  CO_ASSIGN(const Credential credential, co_await redeem(daemon->volume(), file, voucher));
+  if (process) {
+    CO_ASSIGN(const std::vector<Handle*> handles, handles_of(daemon, file, *process));
+    for (Handle* handle : handles) tickets::show(*handle, credential);
+  } else {
+    CO_TRY(daemon->vouchers().leave(file, credential));
+  }
+  co_return Json::object();
+}
+
+// Unless it is asked for the path, it answers from memory, so it works while the LUN does not.
+Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  Json path;
+  if (field<bool>(request, "with_path").value_or(false)) {
+    const std::shared_ptr<Volume> volume = daemon->volume();
+    CO_ASSIGN(path, co_await volume->path_of(file));
+  }
+  std::map<Process, Json> by_process;
+  for (const Handle* handle : daemon->guests_handles(file)) {
+    const Token& token = handle->token();
+    const Credential& credential = token.guest.credential;
+    if (!credential.is_a_guests() || !is_alive(token.process)) continue;
+    const bool has_a_ticket = credential.kind == Credential::Kind::ticket;
+    by_process[token.process] = {
+        {"process", token.process.id},
+        {"birth", token.process.birth},
+        {"ticket", has_a_ticket ? Json(to_string(credential.ticket)) : Json()},
+        {"has_held", token.guest.has_held},
+        {"holds", token.guest.is_holding && !handle->is_suspended()}};
+  }
+  Json guests = Json::array();
+  for (auto& [process, guest] : by_process) guests.push_back(std::move(guest));
+  co_return Json{{"guests", guests},
+                 {"path", path},
+                 {"vouched_for", daemon->vouchers().has(file)},
+                 {"feature_is_on", daemon->volume()->features().has(Feature::tickets)}};
+}
+
+// `source` is the guest's host, or empty for any other. Only there can its guest be asked about,
+// but a takeover also ends its lease, and only a resume brings that back.
+Task<Status> check_source(Daemon* daemon, FileId file, std::string source) {
+  if (source == daemon->host_name()) {
+    for (const StoppedDisk& disk : daemon->stopped_disks()) {
+      if (disk.file != file || !disk.is_guests) continue;
+      co_return fail(Code::fenced, "its guest, process {}, is stopped; try 'atsfs resume'",
+                     disk.process.id);
+    }
+    co_return ok();
+  }
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(const std::string writer, co_await volume->writer_of(file));
+  if (!writer.empty() && (source.empty() || writer == source)) co_return ok();
+  if (source.empty()) source = "its host";
+  co_return fail(Code::fenced,
+                 "{} holds it, so its guest may remember an older disk. If {} was fenced, try "
+                 "'atsfs resume' there",
+                 writer.empty() ? "no host" : writer, source);
+}
+
+Task<Result<Json>> can_migrate(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  const std::string source = field<std::string>(request, "from").value_or(daemon->host_name());
+  CO_TRY(co_await check_source(daemon, file, source));
+  co_return Json::object();
+}
+
+}  // namespace
+
+void add_guest_commands(Daemon& daemon) {
+  daemon.add_command("handoff", std::bind_front(handoff, &daemon));
+  daemon.add_command("cancel_handoff", std::bind_front(cancel_handoff, &daemon));
+  daemon.add_command("vouch", std::bind_front(vouch, &daemon));
+  daemon.add_command("ticket", std::bind_front(list_tickets, &daemon));
+  daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
+}
+
+}  // namespace atsfs
