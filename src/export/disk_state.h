@@ -8,6 +8,7 @@
 //   serving         released        it hands over
 //   released        serving         it claims the image again
 //   these three     refused         its memory may not match the disk
+//   refused         connected       the operator vouches for a guest that has not run here
 //   these four      idle            it disconnects
 //                   connected       a restarted daemon finds another guest in its place
 //

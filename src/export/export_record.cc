@@ -12,24 +12,23 @@ std::string name_of_record(const std::string& path) {
 
 Result<ExportRecord> parse_record(const std::string& text) try {
   const Json json = Json::parse(text);
-  ExportRecord record{.history = json.at("history"),
-                      .connection = {json.value("connection", uint16_t(0))},
-                      .size = json.at("size"),
-                      .state = json.at("state"),
-                      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
-                      .arrival = {json.at("ran_on_at_arrival"),
-                                  {json.at("holder_at_arrival").get<uint32_t>()},
-                                  json.value("stranded_at_arrival", false),
-                                  {json.value("known_at_arrival", uint32_t(0))}},
-                      .write_count = json.at("write_count"),
-                      .refusal = json.at("refusal"),
-                      .writes_through = json.at("writes_through"),
-                      .owes_note = json.value("owes_note", false)};
+  ExportRecord record{
+      .history = json.at("history"),
+      .connection = {json.value("connection", uint16_t(0))},
+      .size = json.at("size"),
+      .state = json.at("state"),
+      .guest = {json.at("guest").at(0), json.at("guest").at(1)},
+      .arrival = {parse_credential(json.at("credential")).value_or(Credential::missing()),
+                  json.at("unchecked")},
+      .refusal = json.at("refusal"),
+      .writes_through = json.at("writes_through")};
   ASSIGN(record.options, parse_options(json));
   const uint16_t connection = record.connection.value;
   if (record.options.is_file && (connection == 0 || connection >= fuse::max_connections)) {
     return fail(Code::damaged, "its record is damaged");
   }
+  if (const auto rings = json.find("refused_with"); rings != json.end())
+    record.arrival.refused_with = {rings->at(0), {rings->at(1).get<uint64_t>()}};
   if (json.contains("token")) record.token = load_token(json["token"]);
   if (record.token.has_value() != json.contains("token") || !record.is_consistent()) {
     record.state = record.is_connected() ? DiskState::dead : DiskState::dead_and_idle;
@@ -120,14 +119,12 @@ Status save_record(SavedState& saved, const ExportRecord& record) {
                {"size", record.size},
                {"guest", {record.guest.id, record.guest.birth}},
                {"state", record.state},
-               {"ran_on_at_arrival", record.arrival.ran_on},
-               {"holder_at_arrival", record.arrival.holder.value},
-               {"stranded_at_arrival", record.arrival.has_stranded_guests},
-               {"known_at_arrival", record.arrival.last_known.value},
-               {"write_count", record.write_count},
+               {"credential", to_string(record.arrival.credential)},
+               {"unchecked", record.arrival.is_unchecked},
                {"refusal", record.refusal},
-               {"writes_through", record.writes_through},
-               {"owes_note", record.owes_note}});
+               {"writes_through", record.writes_through}});
+  if (const auto& rings = record.arrival.refused_with)
+    json["refused_with"] = {rings->state, rings->ticket.value};
   if (record.token) json["token"] = atsfs::save(*record.token);
   const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace);
   return saved.records(RecordKind::exports).save(name_of_record(record.options.path), text);

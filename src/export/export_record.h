@@ -1,8 +1,8 @@
 // What an export leaves for the next daemon.
 #pragma once
 
+#include "export/arrival.h"
 #include "export/disk_state.h"
-#include "export/image_notes.h"
 #include "fuse/connection_number.h"
 #include "machine/control.h"
 #include "machine/process.h"
@@ -34,10 +34,8 @@ struct ExportRecord {
   Process guest;  // the present one, or else the last; and the rest is about it
   Arrival arrival;
   std::optional<Token> token;   // once it has run
-  uint32_t write_count = 0;     // the image's, when it last handed over
   std::string refusal;          // why its requests fail
   bool writes_through = false;  // it may believe that the disk has no cache
-  bool owes_note = false;       // it ran on while its host was fenced, and no target can tell yet
 
   bool is_connected() const {
     return state != DiskState::idle && state != DiskState::dead_and_idle;

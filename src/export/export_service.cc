@@ -8,6 +8,8 @@
 #include "base/semaphore.h"
 #include "export/file_export.h"
 #include "export/socket_export.h"
+#include "guest/plugged_disks.h"
+#include "machine/programs.h"
 
 namespace atsfs::vhost {
 namespace {
@@ -80,22 +82,16 @@ class ExportService final : public Service {
     for (const auto& [guest, files] : forced_off_.of_living_guests()) {
       for (FileId file : files) {
         if (guard("forced_off_guest_is_stopped")) {
-          stopped.push_back({.process = guest,
-                             .file = file,
-                             .is_suspended = false,
-                             .hold = forced_off_.hold_on(guest, file),
-                             .attach = refuse});
+          stopped.push_back(
+              {.process = guest, .file = file, .is_suspended = false, .attach = refuse});
         }
       }
     }
   }
-  void list_idle_guests(std::vector<Token>& idle) override {
-    for (const ImageDisk* disk : disks()) disk->list_if_idle(idle);
-    for (const auto& [guest, files] : unexported_.of_living_guests()) {
-      for (FileId file : files) {
-        if (unexported_.hold_on(guest, file))
-          idle.push_back({.file = file, .process = guest, .stage = Stage::superseded});
-      }
+  void list_guests_handles(FileId file, std::vector<Handle*>& handles) override {
+    for (const ImageDisk* disk : disks()) {
+      if (disk->record().options.file == file && disk->guests_handle())
+        handles.push_back(disk->guests_handle());
     }
   }
 
@@ -108,9 +104,18 @@ class ExportService final : public Service {
     return disks;
   }
 
+  // A guest that has arrived already needs no ticket for a disk that is plugged in, or in again.
+  Task<bool> is_incoming(Process guest, uid_t user, FileId file) {
+    if (host_.link_watch().has_arrived(guest)) co_return false;
+    if (co_await programs_.as_a_guest(guest, guest.id, user) != Program::incoming_guest) co_return false;
+    const std::shared_ptr<Volume> volume = host_.volume();
+    co_return !co_await is_plugged_in(*volume, guest, file);
+  }
+
   std::unique_ptr<Export> make(ExportRecord record) {
     if (!record.options.is_file)
-      return std::make_unique<SocketExport>(host_, std::move(record), unexported_, forced_off_);
+      return std::make_unique<SocketExport>(host_, std::move(record), unexported_, forced_off_,
+                                            std::bind_front(&ExportService::is_incoming, this));
     return std::make_unique<FileExport>(host_, files_, std::move(record),
                                         [this] { erasing_.spawn(erase_unmounted()); });
   }
@@ -128,15 +133,12 @@ class ExportService final : public Service {
   }
 
   // Its QEMU connects again by itself, and would then pass for a new guest. One that had not
-  // given its disk up could also be migrated, so its host must go on saying that it lives.
+  // given its disk up counts as stopped.
   void remember_guest(Export& ended) {
     if (!ended.disk()) return;
     const ExportRecord& record = ended.disk()->record();
     if (!(record.is_connected() || record.token) || !is_alive(record.guest)) return;
     (void)unexported_.add(record.guest, record.options.file, 0, {});  // only root unexports
-    // Nothing can mark that device's rings any more, whatever becomes of the guest's other ones.
-    if (record.is_connected() && !record.options.read_only)
-      unexported_.note_hold(record.guest, record.options.file, GuestsHold{left_over});
     const bool is_served_anew = std::ranges::any_of(disks(), [&](const ImageDisk* other) {
       return other != ended.disk() && other->record().state == DiskState::serving &&
              other->record().guest == record.guest &&
@@ -145,8 +147,6 @@ class ExportService final : public Service {
     if (is_served_anew) return;
     if (record.state == DiskState::serving || (record.is_connected() && record.fails_requests())) {
       (void)forced_off_.add(record.guest, record.options.file, 0, {});
-      if (const auto hold = ended.disk()->guests_hold())
-        forced_off_.note_hold(record.guest, record.options.file, hold);
     }
   }
 
@@ -239,6 +239,7 @@ class ExportService final : public Service {
   std::vector<ExportRecord> inherited_;  // until start()
   fuse::GuestFiles unexported_{host_.saved_state().records(RecordKind::unexported_guests)};
   fuse::GuestFiles forced_off_{host_.saved_state().records(RecordKind::forced_off_guests)};
+  Programs programs_{host_.loop()};
   Semaphore changing_{host_.loop()};
   std::map<std::string, std::unique_ptr<Export>> exports_;  // by path
   TaskGroup erasing_{host_.loop()};

@@ -4,15 +4,12 @@
 
 #include "base/hooks.h"
 #include "base/task_group.h"
+#include "image/tickets.h"
 
 namespace atsfs::vhost {
 namespace {
 
 using enum DiskState;
-
-// Errors that pass should not cost a guest its lease, which it might not get back.
-constexpr Duration note_patience = 2s;
-constexpr Duration retry_interval = 100ms;
 
 // A refusal is for good, so whatever may pass is waited out first.
 Duration patience_for(Code failure, const ExportOptions& options) {
@@ -63,14 +60,9 @@ bool comes_with_unsettled_rings(const ExportRecord& record, RingMark rings) {
          guard("target_checks_that_rings_settled");
 }
 
-// A target can tell without a note, if the guest's next write is in a new tenure.
-bool needs_a_new_tenure(const Status& noted) {
-  return !noted && !failed_with(noted, Code::fenced) && guard("new_tenure_stands_in_for_a_note");
-}
-
-// Until the feature is on, the other end of a migration may be an older daemon.
-Stamps stamps_of(const Volume& volume) {
-  return volume.features().has(Feature::stale_guests) ? Stamps::with_counted_pauses : Stamps::older;
+Ticket ticket_in(const Token& token) {
+  const Credential& credential = token.guest.credential;
+  return credential.kind == Credential::Kind::ticket ? credential.ticket : Ticket{};
 }
 
 }  // namespace
@@ -81,7 +73,7 @@ ImageDisk::ImageDisk(Host& host, ExportRecord record, const fuse::GuestFiles& un
       unexported_(unexported),
       forced_off_(forced_off),
       record_(std::move(record)),
-      notes_(host.loop(), record_.options.file, name(), is_read_only()),
+      note_(record_.options.file),
       queue_(host.workers(), host.activity().meter(record_.options.file)) {}
 
 Json ImageDisk::describe() const {
@@ -116,7 +108,7 @@ Task<> ImageDisk::restore() {
          "lost a file"});
   }
   if (!record_.is_connected()) co_return;
-  if (record_.token) notes_.inherit_guest_that_ran();
+  if (record_.state == released) co_await finish_hand_over();
   if (!is_alive(record_.guest)) co_return co_await disconnect();
   // The last daemon knew only of its fence, and not what became of its writes.
   if (record_.state == interrupted && record_.history == volume->lineage().history &&
@@ -127,47 +119,43 @@ Task<> ImageDisk::restore() {
 
   // At once, and not when the rings start: the guest may be paused.
   const Status status = co_await claim({RingState::running});
-  if (status) co_return begin_owed_note();
+  if (status) co_return;
   die(status.error());
   co_await close();
 }
 
-Task<> ImageDisk::connect(Process guest) {
+Task<> ImageDisk::connect(Process guest, bool is_incoming) {
   const bool is_new = guest != record_.guest;
   lacks_its_arrival_ = is_new;
   if (is_new) {
+    co_await close();
     record_.guest = guest;
     record_.token.reset();
     record_.writes_through = false;
-    record_.owes_note = false;
-    notes_.begin_new_guest();
+    record_.arrival = {is_incoming ? Credential::missing() : Credential::needless()};
+    if (!is_read_only()) {
+      if (const auto left = host_.vouchers().take(record_.options.file, guest))
+        record_.arrival = Arrival::vouched_for_by(*left);
+    }
     flushed_changes_ = changes_;
     if (!record_.is_dead()) record_.refusal.clear();
   }
   if (is_new || !record_.is_connected()) record_.enter(state_on_connecting(record_));
-  // For the size and the notes. For a guest that has run a failure is no matter.
+  // For the size and the note. For a guest that has run a failure is no matter.
   Status looked = co_await look_at_image();
   if (!looked && record_.state == connected) looked = co_await keep_looking(looked.error());
   if (!looked && leaving_) co_return;  // a new guest is that to the next daemon too
-  if (is_new && looked) {
-    record_.arrival = notes_.arrival(hold_->handle().token());
-    record_.arrival.has_stranded_guests = hold_->handle().has_stranded_guests();
-  }
-  if (hold_ && hold_->handle().may_await_a_guest_of_another_history())
-    record_.arrival.may_be_of_another_history = true;
   lacks_its_arrival_ = false;
   if (!looked && record_.state == connected) refuse(looked.error());
   save();
-  if (hold_ && record_.state == connected) {
-    const bool may_be_left_over = co_await hold_->handle().may_await_a_left_over_guest();
-    record_.arrival.may_be_left_over |= may_be_left_over;
-  }
+  // Once this host has heard the source's, the ring's ticket outlasts the death of that.
+  if (hold_ && record_.state == connected) (void)co_await tickets::match_links(hold_->handle());
   if (is_new && hold_) co_await report_no_cache_if_true();
 }
 
 Task<Status> ImageDisk::look_at_image() {
   CO_TRY(co_await open());
-  co_return co_await learn_notes();
+  co_return co_await learn_note();
 }
 
 // QEMU waits for our first answer, so no guest can migrate to it meanwhile.
@@ -184,6 +172,7 @@ Task<Status> ImageDisk::keep_looking(Error failure) {
 }
 
 Task<> ImageDisk::disconnect() {
+  co_await reviving_.wait_until_fewer_than(1);
   if (hold_ && record_.is_holding()) {
     // Or the same guest could come back, as one that had flushed.
     if (const Status ended = co_await end_tenure(); !ended) refuse(ended.error());
@@ -194,16 +183,18 @@ Task<> ImageDisk::disconnect() {
   save();
 }
 
+Task<> ImageDisk::leave() {
+  co_await reviving_.wait_until_fewer_than(1);
+  co_await close();
+}
+
 Task<> ImageDisk::close() {
+  co_await abandoning_.wait_until_fewer_than(1);
   if (!hold_) co_return;
   if (record_.state == serving && has_unflushed_writes()) (void)co_await sync();
-  if (record_.state == serving) {
-    hold_->handle().set_process(record_.guest);  // or it would count as living for ever
-    hold_->handle().strand();
-  }
+  if (record_.state == serving) hold_->handle().strand();
   record_.size = size();
   std::unique_ptr<ImageHold> closing = std::move(hold_);
-  co_await noting_.wait_until_fewer_than(1);
   co_await closing->close();
 }
 
@@ -236,10 +227,15 @@ Task<Status> ImageDisk::open() {
       co_await opened->close();  // a resume has come meanwhile, and its handle has the lease
     } else {
       hold_ = std::move(opened);
+      if (record_.is_connected() && !record_.token) {
+        hold_->handle().set_process(record_.guest);
+        show(record_.arrival.credential);
+        follow(hold_->handle());
+      }
     }
     co_return ok();
   }
-  std::unique_ptr<ImageHold> restored = restore_hold();
+  std::unique_ptr<ImageHold> restored = restore_hold(record_.is_holding());
   const Occasion occasion = record_.is_holding() ? Occasion::restart : Occasion::comeback;
   const Status woken = co_await restored->volume().carry_on(restored->handle(), occasion);
   if (woken) {
@@ -251,18 +247,20 @@ Task<Status> ImageDisk::open() {
 }
 
 // The record is saved before a release, so its token may still show the lease.
-std::unique_ptr<ImageHold> ImageDisk::restore_hold() const {
+std::unique_ptr<ImageHold> ImageDisk::restore_hold(bool with_its_lease) {
   ATSFS_ASSERT(record_.token);
   Token token = *record_.token;
-  if (token.has_handed_over) {
+  if (!with_its_lease) {
     token.access = Access::none;
-    token.has_changed = false;
+    token.has_changed = token.guest.is_holding = false;
   }
   const std::shared_ptr<Volume> volume = host_.volume();
-  return std::make_unique<ImageHold>(volume, volume->restore(token), host_.locks(token.file));
+  auto hold = std::make_unique<ImageHold>(host_, volume, volume->restore(token));
+  follow(hold->handle());
+  return hold;
 }
 
-Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
+Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings, bool is_migrating) {
   const bool has_run_here = record_.token.has_value();
   if (rings.writes_through && !std::exchange(record_.writes_through, true)) save();
   if (comes_with_unsettled_rings(record_, rings)) {
@@ -274,24 +272,14 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   if (has_lost_its_export && guard("unexported_guest_is_remembered")) {
     refuse({Code::superseded, "this guest's last export was ended under it"});
   }
-  if (!has_run_here && rings.state != RingState::unused &&
-      is_among(host_.saved_state().census(), record_.guest)) {
-    refuse({Code::superseded, "the run directory was lost or put back, and forgot this guest"});
+  // A guest that reboots during the copy may have no ring at the switchover.
+  const bool keeps_its_ticket = has_run_here && is_migrating && rings.state == RingState::unused;
+  // Rings are marked as running only after a claim, and no target is served that finds them so.
+  if (record_.is_holding() && rings.state != RingState::running &&
+      guard("paused_source_draws_a_ticket")) {
+    co_await go_on(keeps_its_ticket);
   }
-  if (record_.is_interrupted() && rings.state != RingState::running) owe_note();
-  if (record_.fails_requests()) co_return true;
-  if (record_.state == serving) {
-    // Rings are marked so only after a claim, and no target is served that finds them so.
-    if (rings.state == RingState::running) co_return true;
-    if (!guard("paused_source_notes_running_on")) co_return true;
-    const Status noted = co_await notes_.note_running_on(hold_->volume());
-    if (failed_with(noted, Code::fenced)) owe_note();
-    if (!needs_a_new_tenure(noted)) co_return true;
-    if (leaving_ || (failed_with(noted, Code::io) && waited < note_patience)) co_return false;
-    const Stop stopped = co_await hand_over();
-    if (record_.is_interrupted()) owe_note();
-    if (!stopped) co_return true;
-  }
+  if (record_.fails_requests() || record_.state == serving) co_return true;
   // Asked before the claim, since the takeover may end just after that has failed.
   Duration for_a_takeover{};
   if (waited >= record_.options.wait) {
@@ -299,9 +287,8 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
     for_a_takeover = (co_await volume->time_to_outwait_writer(record_.options.file)).value_or(0s);
   }
   Instant started = host_.loop().now();
-  Status status = co_await claim(rings);
+  Status status = co_await claim(rings, keeps_its_ticket);
   if (status) {
-    if (has_run_here) (void)co_await notes_.note_running_on(hold_->volume());
     last_claim_ = waited + (host_.loop().now() - started);
     spdlog::info("{}: claimed for process {} in {}", name(), record_.guest.id,
                  format_duration(last_claim_));
@@ -311,87 +298,74 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings) {
   if (leaving_ || waited < patience_for(code, record_.options) + for_a_takeover) co_return false;
   if (code == Code::fenced) {
     die(status.error());
+  } else if (code == Code::superseded && !has_run_here) {
+    refuse_for_its_ticket(rings, status.error());
   } else {
     refuse(status.error());
   }
   co_return true;
 }
 
-Task<Status> ImageDisk::claim(RingMark rings) {
+Task<Status> ImageDisk::claim(RingMark rings, bool keeps_its_ticket) {
   CO_TRY(co_await open());
+  co_await host_.link_watch().note_start(hold_->handle());
+  if (!hold_->handle().token().guest.has_held) show(record_.arrival.credential_with(rings));
+  if (keeps_its_ticket) tickets::keep_ticket(hold_->handle());
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
   Status status = record_.token ? ok() : hold_->handle().check_is_named();
-  if (status) status = co_await begin_tenure(rings);
+  if (status) status = co_await begin_tenure();
   if (!status) (void)co_await hold_->release();
   co_return status;
 }
 
-Task<Status> ImageDisk::begin_tenure(RingMark rings) {
+Task<Status> ImageDisk::begin_tenure() {
   Handle& image = hold_->handle();
-  // A guest that runs on has no more use for them, and they may be what is failing.
-  if (!notes_.has_guest_run_on()) {
+  // A guest that runs on has no more use for these, and they may be what is failing.
+  if (record_.state != released) {
     TaskGroup reads(host_.loop());
     reads.spawn(host_.cap_watch().learn(record_.options.file));
-    reads.spawn(learn_notes());
+    reads.spawn(learn_note());
     CO_TRY(co_await reads.join());
   }
   if (record_.fails_requests()) co_return fail(Code::superseded, "{}", record_.refusal);
-  CO_TRY(image.begin_run(
-      notes_.migration(record_.arrival, rings, image.write_mark(), stamps_of(hold_->volume()))));
+  CO_TRY(image.begin_run());
   ExportRecord holding = record_;
   holding.token = image.token();
   holding.enter(serving);
   CO_TRY(save_record(host_.saved_state(), holding));
   record_ = std::move(holding);
+  host_.vouchers().use_up(record_.options.file, record_.guest);
   forced_off_.remove(record_.guest, record_.options.file);  // it has reset the disk
   co_return ok();
 }
 
-Task<Status> ImageDisk::learn_notes() {
-  CO_TRY(co_await notes_.read(hold_->volume()));
+Task<Status> ImageDisk::learn_note() {
+  CO_TRY(co_await note_.read(hold_->volume()));
   // Only ever off: QEMU may already have shown the guest that it has no cache.
-  record_.writes_through |= notes_.says_write_through();
+  record_.writes_through |= note_.is_set();
   co_return ok();
-}
-
-// It is left only after a resume, or a stale guest could cost a rightful one its target.
-void ImageDisk::owe_note() {
-  record_.owes_note = true;
-  save();
-}
-
-void ImageDisk::begin_owed_note() {
-  if (!record_.owes_note || record_.state != serving || noting_.running() > 0) return;
-  noting_.spawn(leave_owed_note());
-}
-
-Task<> ImageDisk::leave_owed_note() {
-  const std::shared_ptr<Volume> volume = host_.volume();
-  if (!hold_ || hold_->volume().is_fenced()) co_return;
-  if (!co_await notes_.note_running_on(*volume)) co_return;
-  record_.owes_note = false;
-  save();
 }
 
 // A paused guest can be migrated with no further word to us.
 Task<Disk::Stop> ImageDisk::pause() {
+  co_await reviving_.wait_until_fewer_than(1);
   if (record_.state != serving) co_return std::nullopt;
   if (has_unflushed_writes()) {
     Status flushed = co_await sync();
     if (!flushed) co_return std::nullopt;
   }
-  co_return stamp_of_pause(hold_->handle().write_mark().count, stamps_of(hold_->volume()));
+  host_.link_watch().note_pause(hold_->handle());
+  co_return ticket_in(*record_.token);
 }
 
 // If the guest no longer holds the image, the last daemon died in here, and we do the rest.
 Task<Disk::Stop> ImageDisk::hand_over() {
+  co_await reviving_.wait_until_fewer_than(1);
   if (!record_.token || record_.fails_requests()) co_return std::nullopt;
   Instant started = host_.loop().now();
   Task<Status> ending = record_.is_holding() ? end_tenure() : open();
   Status status = co_await ending;
-  const WriteMark mark{record_.write_count};
-  if (status) co_await notes_.note_hand_over(hold_->volume(), mark);
   if (status) status = co_await release_patiently();
   if (!status) {
     die(status.error());
@@ -399,7 +373,7 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   }
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
-  co_return stamp_of_hand_over(mark.count, stamps_of(*host_.volume()));
+  co_return ticket_in(*record_.token);
 }
 
 // QEMU waits for us meanwhile, so the target does not begin its own wait for the lease.
@@ -419,15 +393,12 @@ Task<Status> ImageDisk::release_patiently() {
 Task<Status> ImageDisk::end_tenure() {
   if (has_unflushed_writes()) CO_TRY(co_await sync());
   // An earlier holder may have removed it, or the guest have switched while it awaited a resume.
-  if (record_.writes_through && !notes_.says_write_through() && !is_read_only() &&
-      !record_.is_dead()) {
-    CO_TRY(co_await notes_.note_write_through(host_.volume(), true));
+  if (record_.writes_through && !note_.is_set() && !is_read_only() && !record_.is_dead()) {
+    CO_TRY(co_await note_.write(host_.volume(), true));
   }
-  co_await noting_.wait_until_fewer_than(1);  // or it could replace the note of the hand-over
+  (void)co_await host_.link_watch().note_stop(hold_->handle());
   hold_->handle().hand_over();
-  record_.owes_note = false;  // its next write is in a new tenure
   record_.token = hold_->handle().token();
-  record_.write_count = hold_->handle().write_mark().count;
   record_.enter(record_.is_dead() ? dead : released);
   save();
   co_return ok();
@@ -437,7 +408,7 @@ Task<Status> ImageDisk::end_tenure() {
 // restart or a migration, when the array may have a cache.
 Task<> ImageDisk::report_no_cache_if_true() {
   if (record_.writes_through || is_read_only() || host_.volume()->has_volatile_cache()) co_return;
-  if (!co_await notes_.note_write_through(host_.volume(), true)) co_return;
+  if (!co_await note_.write(host_.volume(), true)) co_return;
   record_.writes_through = true;
   save();
 }
@@ -448,7 +419,7 @@ Task<Status> ImageDisk::set_write_through(bool on) {
   if (is_read_only() || record_.fails_requests()) co_return ok();
   if (!on && !record_.is_holding()) co_return ok();  // the note may be another guest's
   if (on && record_.is_holding()) CO_TRY(co_await sync());
-  co_return co_await notes_.note_write_through(host_.volume(), on);
+  co_return co_await note_.write(host_.volume(), on);
 }
 
 // A dead export may also have opened the image anew, only to learn its size.
@@ -465,33 +436,20 @@ bool ImageDisk::holds_requests() const {
 
 bool ImageDisk::may_resume_writing() const { return may_be_resumed() && !is_read_only(); }
 
-std::optional<GuestsHold> ImageDisk::guests_hold() const {
-  return record_.token && !record_.token->has_handed_over ? hold_of(*record_.token) : std::nullopt;
-}
-
 void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
   look_around();
   if (!record_.is_connected() || !record_.fails_requests() || leaving_) return;
   disks.push_back({.process = record_.guest,
                    .file = record_.options.file,
                    .is_suspended = is_suspended(),
-                   .hold = guests_hold(),
                    .attach = [this](const std::shared_ptr<Volume>&) { return attach(); }});
   if (is_suspended()) disks.back().conclude = std::bind_front(&ImageDisk::conclude, this);
 }
 
-// One that has handed over must first be continued, and is judged then.
-void ImageDisk::list_if_idle(std::vector<Token>& idle) const {
-  if (record_.state != connected || is_read_only()) return;
-  idle.push_back({.file = record_.options.file,
-                  .process = record_.guest,
-                  .opened_during = std::max(record_.arrival.holder, record_.arrival.last_known),
-                  .is_guests = true});
-}
-
 Result<Handle*> ImageDisk::attach() {
   if (!is_suspended()) return fail(Code::superseded, "{}", record_.refusal);
-  hold_ = restore_hold();
+  if (hold_) abandoning_.spawn(ImageHold::abandon(std::move(hold_)));
+  hold_ = restore_hold(/*with_its_lease=*/true);
   TRY(hold_->lock(record_.token->access, record_.guest.id));
   return &hold_->handle();
 }
@@ -500,7 +458,6 @@ void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
   if (!hold_ || !record_.is_interrupted()) return;  // it is being closed, or its guest has gone
   if (!refusal) {
     record_.token = hold_->handle().token();
-    if (!notes_.has_guest_run_on()) notes_.inherit_guest_that_ran();  // it has a new tenure
     record_.refusal.clear();
     record_.enter(serving);
   } else {
@@ -510,7 +467,6 @@ void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
     record_.enter(resume_refused);
   }
   save();
-  begin_owed_note();
   hold_may_end_.notify_all();
 }
 

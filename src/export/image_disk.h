@@ -7,15 +7,16 @@
 // - The record is saved before what it describes matters: a hold before its first request, and
 //   its end before the release.
 // - A new guest is neither answered nor saved until it has an Arrival, or has been refused.
-// - A guest that owes a note changes nothing.
-// - A refusal is for good, for the guest's memory no longer matches the disk. Only a resume lifts
-//   one, and only that of a guest which held the image when its host was fenced.
+// - A refusal is for good, for the guest's memory no longer matches the disk. A resume lifts that
+// of
+//   a guest which held the image when its host was fenced, and a voucher that of one whose ticket
+//   was bad or missing as it arrived.
 #pragma once
 
 #include "base/task_group.h"
 #include "export/export_record.h"
 #include "export/image_hold.h"
-#include "export/image_notes.h"
+#include "export/write_through_note.h"
 #include "fuse/guest_files.h"
 #include "vhost/disk.h"
 
@@ -35,7 +36,8 @@ class ImageDisk final : public Disk {
   Task<Status> create();
   Task<> restore();
 
-  Task<> connect(Process guest);
+  // `is_incoming` says that its QEMU waits for the memory of a guest that has run before.
+  Task<> connect(Process guest, bool is_incoming);
   Task<> disconnect();
   // Now and then: notices a fence or a new size even while the guest is idle.
   void look_around();
@@ -45,11 +47,10 @@ class ImageDisk final : public Disk {
   bool holds_requests() const;
   bool may_resume_writing() const;
   bool is_open_for_writing() const { return hold_ && !is_read_only(); }
-  std::optional<GuestsHold> guests_hold() const;
   void list_if_stopped(std::vector<StoppedDisk>& disks);
-  void list_if_idle(std::vector<Token>& idle) const;
+  Handle* guests_handle() const;  // null if its guest has no use for a ticket
   // Lets the image go. No request may be running.
-  Task<> close();
+  Task<> leave();
 
   std::string name() const override { return record_.options.image; }
   std::string serial() const override;
@@ -59,7 +60,7 @@ class ImageDisk final : public Disk {
   bool is_read_only() const override { return record_.options.read_only; }
   bool writes_through() const override { return record_.writes_through; }
   Task<Status> set_write_through(bool on) override;
-  Task<bool> try_claim(Duration waited, RingMark rings) override;
+  Task<bool> try_claim(Duration waited, RingMark rings, bool is_migrating) override;
   Task<Stop> pause() override;
   Task<Stop> hand_over() override;
   GuestDisk& guest_disk() override { return guest_disk_; }
@@ -67,25 +68,32 @@ class ImageDisk final : public Disk {
   Task<Status> serve(GuestRequest& request) override;
 
  private:
+  static constexpr Duration retry_interval = 100ms;
+
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
   bool is_suspended() const;
   bool may_be_resumed() const;
   Result<Handle*> attach();
   void conclude(const std::optional<Refusal>& refusal);
   Task<Status> open();
+  Task<> close();
   Task<Status> look_at_image();
   Task<Status> keep_looking(Error failure);
-  std::unique_ptr<ImageHold> restore_hold() const;
-  Task<Status> claim(RingMark rings);
-  Task<Status> begin_tenure(RingMark rings);
-  Task<Status> learn_notes();
-  void owe_note();
-  void begin_owed_note();
-  Task<> leave_owed_note();
+  std::unique_ptr<ImageHold> restore_hold(bool with_its_lease);
+  void follow(Handle& handle);
+  void note_token(const Token& token);
+  void show(Credential credential);
+  Task<> revive(RingMark rings);
+  Task<> go_on(bool keeps_its_ticket);
+  Task<> finish_hand_over();
+  Task<Status> claim(RingMark rings, bool keeps_its_ticket = false);
+  Task<Status> begin_tenure();
+  Task<Status> learn_note();
   Task<> report_no_cache_if_true();
   Task<Status> end_tenure();
   Task<Status> release_patiently();
   void refuse(const Error& reason);
+  void refuse_for_its_ticket(RingMark rings, const Error& reason);
   void die(const Error& reason);
   void stop_guest(DiskState next, const Error& reason);
   void save();
@@ -97,13 +105,15 @@ class ImageDisk final : public Disk {
   fuse::GuestFiles& forced_off_;
   ExportRecord record_;
   bool lacks_its_arrival_ = false;  // if saved now, a new guest would be judged by the last one's
-  ImageNotes notes_;
+  Credential shown_;  // by the handle of a guest that has yet to run; any other is a new voucher
+  WriteThroughNote note_;
   std::unique_ptr<ImageHold> hold_;
   ImageQueue queue_;
   GuestDisk guest_disk_{queue_};
   bool leaving_ = false;  // this daemon is, which is no state of the export
   Signal hold_may_end_{host_.loop()};
-  TaskGroup noting_{host_.loop()};  // at most one leave_owed_note()
+  TaskGroup reviving_{host_.loop()};  // at most one revive()
+  TaskGroup abandoning_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;
   Duration last_claim_{}, last_hand_over_{};
 };

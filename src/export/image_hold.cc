@@ -14,12 +14,14 @@ Task<Result<std::unique_ptr<ImageHold>>> ImageHold::open(Host& host, FileId file
     (void)co_await handle->close();
     co_return fail(admitted.error());
   }
-  co_return std::make_unique<ImageHold>(std::move(volume), std::move(handle), host.locks(file));
+  co_return std::make_unique<ImageHold>(host, std::move(volume), std::move(handle));
 }
 
-ImageHold::ImageHold(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
-                     std::shared_ptr<ByteLocks> locks)
-    : volume_(std::move(volume)), handle_(std::move(handle)), locks_(std::move(locks)) {}
+ImageHold::ImageHold(Host& host, std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle)
+    : link_watch_(host.link_watch()),
+      volume_(std::move(volume)),
+      handle_(std::move(handle)),
+      locks_(host.locks(handle_->id())) {}
 
 ByteLock ImageHold::lock_on(ByteRange range, bool exclusive, pid_t guest) const {
   return {range, exclusive, {uintptr_t(this)}, {uintptr_t(this)}, guest};
@@ -59,7 +61,14 @@ Task<Status> ImageHold::release() {
 
 void ImageHold::unlock() { locks_->drop_opening({uintptr_t(this)}); }
 
+Task<> ImageHold::abandon(std::unique_ptr<ImageHold> hold) {
+  hold->handle_->keep_token({});
+  co_await hold->link_watch_.remove(*hold->handle_);
+  hold.reset();
+}
+
 Task<> ImageHold::close() {
+  co_await link_watch_.remove(*handle_);
   // Nobody is left to tell of a failure; the guest's flushes have been answered.
   (void)co_await handle_->close();
   unlock();

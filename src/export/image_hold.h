@@ -10,8 +10,7 @@ class ImageHold {
  public:
   static Task<Result<std::unique_ptr<ImageHold>>> open(Host& host, FileId file,
                                                        std::string exported_as);
-  ImageHold(std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle,
-            std::shared_ptr<ByteLocks> locks);
+  ImageHold(Host& host, std::shared_ptr<Volume> volume, std::unique_ptr<Handle> handle);
   ~ImageHold() { unlock(); }
 
   Volume& volume() const { return *volume_; }
@@ -23,12 +22,14 @@ class ImageHold {
   Task<Status> release();
   // By itself, only after a fence, which has ended the lease.
   void unlock();
-  // Must come before destruction.
+  // One of these must come before destruction. The second is for one that a resume replaces.
   Task<> close();
+  static Task<> abandon(std::unique_ptr<ImageHold> hold);
 
  private:
   ByteLock lock_on(ByteRange range, bool exclusive, pid_t guest) const;
 
+  LinkWatch& link_watch_;
   std::shared_ptr<Volume> volume_;
   std::unique_ptr<Handle> handle_;
   std::shared_ptr<ByteLocks> locks_;

@@ -10,7 +10,7 @@ Status ImageDisk::admit() const {
 }
 
 Handle* ImageDisk::handle() {
-  const bool is_served = hold_ && record_.state == DiskState::serving && !record_.owes_note;
+  const bool is_served = hold_ && record_.state == DiskState::serving;
   return is_served ? &hold_->handle() : nullptr;
 }
 
@@ -21,15 +21,8 @@ Task<Status> ImageDisk::serve(GuestRequest& request) {
   const bool is_change = operation == Operation::write || operation == Operation::discard;
   for (;;) {
     while (record_.is_dead() && holds_requests()) co_await hold_may_end_.wait();
-    if (is_change && record_.owes_note) {
-      begin_owed_note();
-      co_await noting_.wait_until_fewer_than(1);
-      if (holds_requests()) continue;
-    }
+    if (reviving_.running() > 0) co_await reviving_.wait_until_fewer_than(1);
     CO_TRY(admit());
-    if (is_change && record_.owes_note && !hold_->volume().is_fenced()) {
-      co_return fail(Code::io, "cannot leave a note for a migration's target");
-    }
     const uint64_t covered = changes_;
     Status status = co_await request.apply_to(hold_->handle());
     if (request.bytes < asked) status = fail(Code::io, "the image has shrunk under the guest");

@@ -15,12 +15,13 @@ constexpr Duration longest_wait_for_a_peer = 2s;
 }  // namespace
 
 SocketExport::SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported,
-                           fuse::GuestFiles& forced_off)
+                           fuse::GuestFiles& forced_off, IsIncoming is_incoming)
     : pins_(host.mount_pins()),
       loop_(host.loop()),
       workers_(host.workers()),
       fd_store_(host.saved_state().descriptors()),
       owner_(hash_of_path(record.options.path)),
+      is_incoming_(std::move(is_incoming)),
       disk_(host, std::move(record), unexported, forced_off) {}
 
 Task<Status> SocketExport::start(Origin origin) {
@@ -92,7 +93,7 @@ Task<> SocketExport::stop() {
   if (session_) session_->leave();
   co_await tasks_.wait_until_fewer_than(1);
   co_await visit_.wait_until_fewer_than(1);
-  co_await disk_.close();
+  co_await disk_.leave();
 }
 
 // The last daemon's guest has yet to reconnect.
@@ -147,9 +148,13 @@ Task<> SocketExport::admit(Descriptor socket, Process guest) {
 
 Task<> SocketExport::serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest) {
   ATSFS_ASSERT(!session_);
+  const uid_t user = peer_credentials(socket.number()).uid;
   session_.emplace(loop_, disk_, std::move(socket), std::move(kept), &workers_);
   pin_mount_for_guest();
-  co_await disk_.connect(guest);
+  bool is_incoming = true;
+  if (guest != disk_.record().guest)
+    is_incoming = co_await is_incoming_(guest, user, options().file);
+  co_await disk_.connect(guest, is_incoming);
   co_await session_->run();
   session_.reset();
   if (!disk_.is_leaving()) co_await disk_.disconnect();

@@ -9,8 +9,11 @@ namespace atsfs::vhost {
 
 class SocketExport final : public Export {
  public:
+  // Says whether that process, of that user, waits for the memory of a guest that knows that file.
+  using IsIncoming = std::function<Task<bool>(Process, uid_t, FileId)>;
+
   SocketExport(Host& host, ExportRecord record, const fuse::GuestFiles& unexported,
-               fuse::GuestFiles& forced_off);
+               fuse::GuestFiles& forced_off, IsIncoming is_incoming);
 
   const ExportOptions& options() const override { return disk_.record().options; }
   Task<Status> start(Origin origin) override;
@@ -38,6 +41,7 @@ class SocketExport final : public Export {
   WorkerPool& workers_;
   FdStore& fd_store_;
   const uint64_t owner_;  // of its stored descriptors
+  const IsIncoming is_incoming_;
   ImageDisk disk_;
   Listener listener_{loop_, &FdProxy::of_this_process()};
   std::optional<Connection> session_;

@@ -331,7 +331,8 @@ Task<> Connection::claim_disk() {
   while (!started_queues().empty()) {
     RingMark rings;
     for (Queue* ring : started_queues()) rings = std::max(rings, ring->mark_at_start());
-    device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since, rings);
+    device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since, rings,
+                                                      device_.memory.is_logging());
     if (device_.claimed) break;
     co_await device_.loop.sleep(claim_retry_interval);
   }
@@ -381,12 +382,12 @@ Task<> Connection::settle(bool migrating) {
     kept_->state.is_settling = true;
     co_await kept_->save();
     Task<Disk::Stop> stopping = migrating ? device_.disk.hand_over() : device_.disk.pause();
-    Disk::Stop stamp = co_await stopping;
+    Disk::Stop ticket = co_await stopping;
     for (Queue* ring : rings) {
-      if (co_await ring->has_unanswered()) stamp.reset();
+      if (co_await ring->has_unanswered()) ticket.reset();
     }
-    if (stamp) {
-      for (Queue* ring : rings) co_await ring->mark_as_settled(*stamp);
+    if (ticket) {
+      for (Queue* ring : rings) co_await ring->mark_as_settled(*ticket);
     }
   }
   kept_->note_settled();

@@ -36,10 +36,11 @@ class Disk {
 
   // The guest is about to run, with its rings as it brought them. False: ask again soon. True:
   // requests may come, though they fail if the guest was refused.
-  virtual Task<bool> try_claim(Duration waited, RingMark rings) = 0;
+  virtual Task<bool> try_claim(Duration waited, RingMark rings, bool is_migrating) = 0;
   // One of these follows a claim, once no request is running: the second if the guest stopped
-  // during a migration. A stamp if its writes are flushed, and it could go on elsewhere.
-  using Stop = std::optional<RingStamp>;
+  // during a migration. If its writes are flushed, and it could go on elsewhere, they give its
+  // ticket, which is 0 if it has none.
+  using Stop = std::optional<Ticket>;
   virtual Task<Stop> pause() = 0;
   virtual Task<Stop> hand_over() = 0;
 

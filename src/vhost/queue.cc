@@ -145,10 +145,10 @@ Task<bool> Queue::has_unanswered() {
   co_return found;
 }
 
-Task<> Queue::mark_as_settled(RingStamp stamp) {
+Task<> Queue::mark_as_settled(Ticket ticket) {
   const bool writes_through = device_.disk.writes_through();
   if (station_ != the_core) co_await device_.loop_of(station_).enter();
-  mark_settled(device_.memory, setup, stamp, writes_through);
+  mark_settled(device_.memory, setup, ticket, writes_through);
   if (station_ != the_core) co_await device_.loop.enter();
 }
 

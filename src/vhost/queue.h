@@ -48,7 +48,7 @@ class Queue {
   Task<> finish_stop();
   // These two while stopped.
   Task<bool> has_unanswered();
-  Task<> mark_as_settled(RingStamp stamp);
+  Task<> mark_as_settled(Ticket ticket);
 
  private:
   EventLoop& loop() const { return device_.loop_of(thread_); }

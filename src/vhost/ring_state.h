@@ -7,10 +7,16 @@
 // Nor does QEMU migrate whether the guest sees a write cache. One that sees none sends no flushes,
 // whatever image it is restored beside, so a settled ring says that too.
 //
-// The state and a stamp take up the used ring's flags but for the lowest. virtio gives them no
-// meaning, and drivers test only that one. A driver clears them when it makes a ring.
+// A settled ring also carries the ticket of the guest's hold, to a migration's target or a restore.
+//
+// The state and a checksum of the ticket take up the used ring's flags but for the lowest. virtio
+// gives them no meaning, and drivers test only that one. A driver clears them when it makes a ring.
+// The ticket replaces the lengths in the two oldest used entries. A driver has read those already,
+// unless its whole ring was in flight, and a block driver goes by a request's status, not its
+// length.
 #pragma once
 
+#include "layout/file.h"
 #include "vhost/ring.h"
 
 namespace atsfs::vhost {
@@ -22,23 +28,11 @@ enum class RingState : uint16_t {
   running = 1 << 15,
 };
 
-// At which stop a ring was settled. A guest that stops twice leaves two targets different stamps,
-// unless it wrote nothing in between.
-enum class RingStamp : uint16_t {
-  none = 0,
-  paused = (1 << 13) - 1,  // by an older daemon, at any count
-};
-// Those of older daemons have no count for a pause, and so twice as many for a hand-over.
-enum class Stamps { older, with_counted_pauses };
-RingStamp stamp_of_hand_over(uint32_t write_count, Stamps stamps);
-RingStamp stamp_of_pause(uint32_t write_count, Stamps stamps);
-bool is_of_another_count(RingStamp stamp, uint32_t write_count);
-bool is_of_another_pause(RingStamp stamp, uint32_t write_count);
-
 struct RingMark {
   RingState state = RingState::unused;
-  RingStamp stamp = RingStamp::none;
-  bool writes_through = false;  // only if it is settled
+  // Only a settled ring has these two.
+  Ticket ticket;
+  bool writes_through = false;
 
   auto operator<=>(const RingMark&) const = default;
 };
@@ -49,7 +43,7 @@ void mark_running(const GuestMemory& memory, const RingSetup& setup);
 bool has_unanswered_request(const GuestMemory& memory, const RingSetup& setup);  // once stopped
 // For a stopped disk whose writes are flushed, and that has no unanswered request on any ring. One
 // ring speaks for all, since a target claims the disk as soon as its first has started.
-void mark_settled(const GuestMemory& memory, const RingSetup& setup, RingStamp stamp,
+void mark_settled(const GuestMemory& memory, const RingSetup& setup, Ticket ticket,
                   bool writes_through);
 
 }  // namespace atsfs::vhost

@@ -46,13 +46,13 @@ class MemoryDisk final : public vhost::Disk {
     if (at_a_switch) at_a_switch();
     co_return ok();
   }
-  Task<bool> try_claim(Duration, vhost::RingMark rings) override {
+  Task<bool> try_claim(Duration, vhost::RingMark rings, bool) override {
     rings_at_claim = rings.state;
     co_return claimed = claimable;
   }
   Task<Stop> pause() override {
     ATSFS_ASSERT(running == 0);
-    co_return vhost::RingStamp::paused;
+    co_return Ticket{};
   }
   Task<Stop> hand_over() override {
     claimed = false;
