@@ -49,12 +49,12 @@ def child(process, name):
 
 
 class LibvirtHost:
-    """It sees the host's mount at `volume`, a path that all hosts share."""
+    """It sees the host's mount at `volume`, a path that all hosts share. Its hook is that of `tree`."""
 
-    def __init__(self, host, volume, isolates_qemu=False):
+    def __init__(self, host, volume, isolates_qemu=False, tree=ROOT):
         self.host, self.own = host, host.directory / "libvirt"
         self.uri = f"qemu+unix:///system?socket={self.own}/run/libvirt/libvirt-sock"
-        self._write_files(isolates_qemu)
+        self._write_files(isolates_qemu, tree)
         # The daemon's mounts in here reach libvirtd, as do those in a real host's /run.
         self.exports = self.own / "exports"
         self.exports.mkdir()
@@ -71,7 +71,7 @@ class LibvirtHost:
                  "--time", "--boottime", str(next(BOOT_OFFSETS)), "sh", "-c", START],
                 env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
-    def _write_files(self, isolates_qemu):
+    def _write_files(self, isolates_qemu, tree):
         for path in SYSTEM_PATHS:
             if not os.path.isfile(path):
                 os.makedirs(path, exist_ok=True)
@@ -87,7 +87,7 @@ class LibvirtHost:
         (self.own / "var/log/libvirt/qemu").mkdir()
         hooks = self.own / "etc/libvirt/hooks/qemu.d"
         hooks.mkdir(parents=True)
-        (hooks / "atsfs").symlink_to(ROOT / "packaging/libvirt/atsfs")
+        (hooks / "atsfs").symlink_to(tree / "packaging/libvirt/atsfs")
 
     def __enter__(self):
         return self
@@ -105,9 +105,11 @@ class LibvirtHost:
             return self.attempt("list").returncode == 0
         wait_until(ready, "libvirtd to start")
 
+    def inside(self, *command):
+        return ["nsenter", "--all", "--target", str(child(self.process.pid, "sh")), *command]
+
     def run_inside(self, *command):
-        subprocess.run(["nsenter", "--all", "--target", str(child(self.process.pid, "sh")), *command],
-                       check=True, timeout=300)
+        subprocess.run(self.inside(*command), check=True, timeout=300)
 
     def restart_libvirtd(self):
         """Its guests stay."""

@@ -104,6 +104,14 @@ class Site:
         address.chmod(0o777)
         return ["migrate", "guest", target.uri, f"unix://{address}/socket", *options]
 
+    def live_xml(self, source, target):
+        """As `virsh dumpxml` has it, with its mark, but with the target's socket."""
+        wait_until_marked(source)
+        path = target.own / "arriving.xml"
+        path.write_text(source.virsh("dumpxml", "--migratable", "guest")
+                        .replace(f"{source.host.directory}/disk.socket", f"{target.host.directory}/disk.socket"))
+        return path
+
     def image(self):
         return next(row for row in self.lab.json("ls")["files"] if row["path"] == "/disk")
 
@@ -164,10 +172,11 @@ def test_hook_resumes_a_guest_that_asks_for_it(make_site, kind):
 
 def migration_hook(target, xml):
     """Its complaint. The source's libvirt would wait for its stalled mount before it came to this."""
+    (target.own / "arriving.xml").write_text(xml)
     done = subprocess.run(
-        [ROOT / "packaging/libvirt/atsfs", "guest", "migrate", "begin", "-"], text=True,
-        input=re.sub("<source pool=[^>]*>", f"<source file='{target.host.mount}/disk'/>", xml),
-        capture_output=True, env={"PATH": os.path.dirname(target.host.program)})
+        target.inside("sh", "-c", '"$0" guest migrate begin - <"$1" && "$0" guest prepare begin - <"$1"',
+                      ROOT / "packaging/libvirt/atsfs", target.own / "arriving.xml"),
+        text=True, capture_output=True, env={"PATH": f"{os.path.dirname(target.host.program)}:/usr/bin"})
     assert done.returncode != 0
     return done.stderr
 
@@ -181,13 +190,12 @@ def wait_until_marked(host):
 def test_hook_fails_a_migration_off_a_fenced_host_until_the_guest_is_resumed(make_site, kind):
     site = make_site(kind, mount_options=["--subtype", "glusterfs"])
     first, second = site.hosts
-    # Written by hand, it has no mark.
-    options = ["--live", "--xml", site.xml(second)] if kind == "vhost" else ["--live"]
     first.virsh("create", site.xml(first), "--paused")
     wait_until_marked(first)
     first.virsh("resume", "guest")
     wait_for_progress(first)
     first.virsh("suspend", "guest")
+    options = ["--live", "--xml", site.live_xml(first, second)] if kind == "vhost" else ["--live"]
     site.lab.atsfs("evict", second.host.mount, first.host.name)
     first.host.wait_for_rejoin()
     assert "no host holds it" in first.attempt(*site.migration(first, second, *options)).stderr
@@ -214,7 +222,7 @@ def test_so_it_does_if_the_disk_was_moved_onto_the_volume_after_the_domain_had_s
     first.virsh("suspend", "guest")
     site.lab.atsfs("evict", second.host.mount, first.host.name)
     first.host.wait_for_rejoin()
-    assert "a guest that lost it" in first.attempt(*site.migration(first, second, "--live")).stderr
+    assert "no host holds it" in first.attempt(*site.migration(first, second, "--live")).stderr
     site.lab.atsfs("resume", first.host.mount)
     first.virsh("resume", "guest")
     wait_for_progress(first)
@@ -273,7 +281,7 @@ def test_hook_exports_the_disk_wherever_the_guest_goes(make_site):
     first.virsh("create", site.xml(first))
     wait_for_progress(first)
     for source, target, options in [(first, second, ["--live"]), (second, first, [])]:
-        source.virsh(*site.migration(source, target, "--xml", site.xml(target), *options))
+        source.virsh(*site.migration(source, target, "--xml", site.live_xml(source, target), *options))
         wait_for_progress(target)
         assert [row["state"] for row in target.host.call("exports")] == ["serving"]
         assert source.host.call("exports") == []

@@ -1,0 +1,56 @@
+"""How the hook asks atsfs, and how it leaves a copy of itself behind."""
+
+import fcntl
+import json
+import os
+import subprocess
+import sys
+import time
+
+PATIENCE_SECONDS = 120
+LOCK_SECONDS = 4
+
+
+def complaint_of(*arguments: str) -> str:
+    """Runs atsfs. The result is empty if that succeeded."""
+    try:
+        done = subprocess.run(["atsfs", *arguments], capture_output=True, text=True, timeout=PATIENCE_SECONDS)
+    except (OSError, subprocess.TimeoutExpired) as error:
+        return str(error)
+    return (done.stderr.strip() or f"atsfs {arguments[0]} failed") if done.returncode else ""
+
+
+def answer_of(*arguments: str) -> dict:
+    """What atsfs prints with --json. It is empty if the daemon cannot be asked."""
+    try:
+        return json.loads(subprocess.run(["atsfs", *arguments, "--json"], capture_output=True,
+                                         timeout=PATIENCE_SECONDS).stdout)
+    except (OSError, ValueError, subprocess.TimeoutExpired):
+        return {}
+
+
+def can_migrate(image: str, *options: str) -> dict:
+    """Its "volume" is "" for an image on other storage, and None if that is not known."""
+    answer = answer_of("can-migrate", image, *options)
+    if answer and answer["can_migrate"]:
+        answer["volume"] = answer["volume"] or ""
+    return answer or {"volume": None, "can_migrate": False, "problem": "atsfs cannot be asked about it"}
+
+
+def stay_behind(task: str) -> None:
+    """Runs the hook again for that task, since a hook that called libvirt itself would deadlock."""
+    nothing = subprocess.DEVNULL
+    subprocess.Popen([sys.argv[0], "-", task], stdin=nothing, stdout=nothing, stderr=nothing, start_new_session=True)
+
+
+def becomes_the_only(task: str) -> bool:
+    """Takes that task's lock until this process ends. Its holder may be just about to end."""
+    lock = os.open(f"/run/libvirt/atsfs-{task}.lock", os.O_WRONLY | os.O_CREAT, 0o600)
+    deadline = time.monotonic() + LOCK_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        except BlockingIOError:
+            time.sleep(0.05)
+    return False

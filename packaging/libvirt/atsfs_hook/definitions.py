@@ -1,0 +1,54 @@
+"""Keeps each running domain's XML on its volumes, as .domains/HOST/NAME.xml, for when HOST dies.
+
+Each host writes only in its own directory, so a stale domain cannot replace the XML of the real one.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from xml.etree import ElementTree
+
+DIRECTORY = ".domains"
+
+
+@contextlib.contextmanager
+def directory_on(mountpoint: str) -> Iterator[str]:
+    """Yields a path that no user can redirect. Whoever could write here could run anything as root."""
+    if not os.path.ismount(mountpoint):
+        raise OSError(f"{mountpoint} is not mounted")
+    with contextlib.suppress(FileExistsError):
+        os.mkdir(f"{mountpoint}/{DIRECTORY}", 0o700)
+    directory = os.open(f"{mountpoint}/{DIRECTORY}", os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        status = os.fstat(directory)
+        if status.st_uid != 0 or status.st_mode & 0o077:
+            raise PermissionError(f"{mountpoint}/{DIRECTORY} must be root's, with mode 0700")
+        yield f"/proc/self/fd/{directory}"
+    finally:
+        os.close(directory)
+
+
+def keep(mountpoint: str, host: str, name: str, xml: bytes) -> None:
+    with directory_on(mountpoint) as directory:
+        os.makedirs(f"{directory}/{host}", 0o700, exist_ok=True)
+        draft = f"{directory}/{host}/{name}.draft"
+        with open(draft, "wb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+            file.write(xml)
+            file.flush()
+            os.fsync(file)
+        os.rename(draft, f"{directory}/{host}/{name}.xml")
+
+
+def drop(mountpoint: str, host: str, name: str) -> None:
+    with directory_on(mountpoint) as directory, contextlib.suppress(FileNotFoundError):
+        os.unlink(f"{directory}/{host}/{name}.xml")
+
+
+def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None) -> None:
+    """For a domain that holds its image here, and so runs on no other host."""
+    with directory_on(mountpoint) as directory:
+        for other in set(os.listdir(directory)) - {host}:
+            path = f"{directory}/{other}/{name}.xml"
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError, ElementTree.ParseError):
+                if ElementTree.parse(path).findtext("uuid") == uuid:
+                    os.unlink(path)

@@ -1,0 +1,159 @@
+"""Keeps the mark, the list of disks and the kept XML of each running domain up to date.
+
+libvirt calls no hook when a domain's disks change, and none when it gets a new ticket. So one
+process stays behind, with a thread for each domain, and a stalled volume holds up only its own.
+"""
+
+import json
+import socket
+import subprocess
+import syslog
+import threading
+import time
+from xml.etree import ElementTree
+from xml.etree.ElementTree import Element
+
+from . import definitions
+from .arrival import with_mark
+from .commands import PATIENCE_SECONDS, can_migrate
+from .disk_lists import list_of, write_list
+from .domains import MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, read_status, running_names, written_images
+
+TICK_SECONDS = 0.05
+# A new ticket mostly comes just after libvirt has noted some change. At other times we ask seldom.
+ALERT_SECONDS, POLL_SECONDS, RETRY_SECONDS = 2, 1, 2
+
+
+def guests_of(answer: dict) -> list[dict]:
+    """Renews can_migrate()'s "guests" from the daemon's memory, with no process and no read of the LUN."""
+    with socket.socket(socket.AF_UNIX) as daemon:
+        daemon.settimeout(PATIENCE_SECONDS)
+        daemon.connect(answer["control_socket"])
+        daemon.sendall(json.dumps({"command": "ticket", "inode": answer["inode"]}).encode() + b"\n")
+        with daemon.makefile() as reply:
+            return json.loads(reply.readline()).get("result", {}).get("guests", [])
+
+
+class Run:
+    """One domain, for as long as it has one QEMU."""
+
+    def __init__(self, name: str, process: Process) -> None:
+        self.name, self.process = name, process
+        self.answers: dict[str, dict] = {}  # can_migrate()'s, of each image
+        self.kept: dict[tuple[str, str], bytes] = {}  # the XML, by mountpoint and host
+        self.kept_for = b""  # the live XML from which that was made
+        self.swept: set[tuple[str, str]] = set()  # where no other host has the XML any more
+
+    def virsh(self, domain: Element, command: str, *arguments: str) -> bytes:
+        """By the domain's number, which no later run of it has."""
+        return subprocess.run([*VIRSH, command, "--domain", domain.attrib["id"], *arguments],
+                              capture_output=True, check=True).stdout
+
+    def update(self, domain: Element) -> None:
+        images = written_images(domain)
+        known = {image: answer for image, answer in self.answers.items() if answer["volume"] is not None}
+        if known.keys() != set(images.values()) or not self.kept_for:
+            self.answers = {image: known.get(image) or can_migrate(image) for image in images.values()}
+            write_list(self.process, self.answers.values())
+        mark, held = Mark(), set()
+        for disk, image in images.items():
+            answer = self.answers.pop(image)  # it is asked for again if its daemon has moved
+            guest = next(filter(self.process.is_the, guests_of(answer)), {}) if answer["volume"] else {}
+            self.answers[image] = answer
+            mark.add(disk, answer, guest.get("ticket"))
+            if guest.get("holds"):
+                held.add((answer["mountpoint"], answer["host"]))
+        if mark != Mark.of(domain):
+            self.set_mark(domain, mark)
+        else:  # it comes second, since a save must not find an old mark
+            self.keep_definition(domain, held)
+
+    def set_mark(self, domain: Element, mark: Mark) -> None:
+        """libvirt keeps this waiting during a start or a migration."""
+        element = Element("hosts", mark.attributes())
+        element.text = mark.text()
+        self.virsh(domain, "metadata", "--live", "--uri", MARK_NAMESPACE, "--key", "atsfs",
+                   "--set", ElementTree.tostring(element, "unicode"))
+
+    def keep_definition(self, domain: Element, held: set[tuple[str, str]]) -> None:
+        places = {(answer["mountpoint"], answer["host"]) for answer in self.answers.values() if answer["volume"]}
+        self.drop_definitions(self.kept.keys() - places)
+        live = ElementTree.tostring(domain)
+        if places and (live != self.kept_for or places != self.kept.keys()):
+            xml = with_mark(self.virsh(domain, "dumpxml", "--migratable", "--security-info"), None)
+            for place in places:
+                if self.kept.get(place) != xml:
+                    definitions.keep(*place, self.name, xml)
+                    self.kept[place] = xml
+        self.kept_for = live
+        for place in held - self.swept:
+            definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"))
+            self.swept.add(place)
+
+    def drop_definitions(self, places: set[tuple[str, str]]) -> None:
+        for place in places:
+            definitions.drop(*place, self.name)
+            del self.kept[place]
+
+    def end(self) -> None:
+        list_of(self.process).unlink(missing_ok=True)
+        self.drop_definitions(set(self.kept))
+
+
+class Follower(threading.Thread):
+    """It ends once no domain has that name, and it has cleared up after the last."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(name=name)
+        self.changed = threading.Event()
+        self.current: Run | None = None
+
+    def look(self) -> bool:
+        """Returns whether there is such a domain."""
+        status = read_status(self.name)
+        process = Process.of(status)
+        if self.current and self.current.process != process:
+            self.current.end()
+            self.current = None
+        if not self.current and process and list_of(process).exists():  # `started` has written that
+            self.current = Run(self.name, process)
+        if self.current and status is not None:
+            self.current.update(status.findall("domain")[0])
+        return status is not None
+
+    def run(self) -> None:
+        alert_until, last_trouble = time.monotonic() + ALERT_SECONDS, ""
+        while True:
+            try:
+                self.changed.clear()
+                if not self.look():
+                    return
+            except Exception as error:
+                if (trouble := f"atsfs cannot follow the domain {self.name} for now: {error}") != last_trouble:
+                    syslog.syslog(syslog.LOG_WARNING, last_trouble := trouble)
+                self.changed.wait(RETRY_SECONDS)
+            if self.changed.wait(TICK_SECONDS if time.monotonic() < alert_until else POLL_SECONDS):
+                alert_until = time.monotonic() + ALERT_SECONDS
+
+
+def version_of(name: str) -> tuple[int, int] | None:
+    try:
+        status = (RUNNING / f"{name}.xml").stat()
+    except OSError:
+        return None
+    return status.st_ino, status.st_mtime_ns
+
+
+def follow() -> None:
+    followers: dict[str, Follower] = {}
+    versions: dict[str, tuple[int, int] | None] = {}
+    while (names := running_names()) or followers:
+        followers = {name: follower for name, follower in followers.items() if follower.is_alive()}
+        earlier, versions = versions, {name: version_of(name) for name in names}
+        for name in names:
+            if name not in followers:
+                followers[name] = Follower(name)
+                followers[name].start()
+            elif versions[name] != earlier.get(name):
+                followers[name].changed.set()
+        time.sleep(TICK_SECONDS)
