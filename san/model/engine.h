@@ -82,6 +82,7 @@ class Engine {
   // Something of a limited rate, which serves all sessions in order of arrival.
   struct Bottleneck {
     Duration join(Instant now, uint64_t units, uint64_t per_second);  // until they are through
+    Duration occupy(Instant now, Duration length);
 
     std::mutex mutex;
     Instant free_at{};
@@ -102,6 +103,7 @@ class Engine {
   bool waits_for_old_session(const Job& job) const;
   std::optional<Reply> reason_to_refuse(Job& job);
   void after(Duration delay, const JobHandle& job, Step next);
+  Duration time_in_controller(Operation operation);
   Duration time_to_zero(uint64_t bytes);
   Duration time_on_link(Bottleneck& direction, uint64_t data_bytes);
   bool find_place(Job& job);

@@ -212,5 +212,15 @@ TEST(Fencing, MeanerArraysRefuseToRegister) {
   EXPECT_EQ(without.a.run(register_key(0xA)).sense, sense::invalid_operation_code);
 }
 
+TEST(Fencing, AChangeOfKeysHoldsUpEveryHost) {
+  Bench bench(limited_array());
+  const Instant began = bench.time.now();
+  bench.a.send(register_key(0xA));
+  bench.a.send(reserve_out(ReserveAction::register_key, 0xC, 0xD));
+  EXPECT_TRUE(bench.b.run(read(0)).good());
+  EXPECT_GE(bench.time.now() - began, 20ms);
+  EXPECT_LT(bench.time.now() - began, 21ms);
+}
+
 }  // namespace
 }  // namespace atsfs::san::rig

@@ -60,6 +60,7 @@ struct Options {
 
   Reservations reservations = Reservations::by_nexus;
   uint32_t max_registrations = 4096;
+  Duration key_change_time{};  // each PERSISTENT RESERVE OUT holds up all later commands so long
   uint32_t max_room_for_keys = UINT16_MAX;  // READ KEYS that offers more is rejected
   uint32_t max_sessions = UINT32_MAX;       // that are connected; a login beyond them is refused
   bool compare_and_write = true;            // if false it is still advertised, as on tgt
@@ -97,5 +98,16 @@ struct Options {
   bool repeated_keys = false;    // READ KEYS lists each key once for each of two target ports
   bool shifting_designators = false;  // each portal lists the LUN's names in an order of its own
 };
+
+// The preset `limited`: `base` with the limits that arrays of a large site have. Its preemption
+// does not drain, so a volume on it has no verdict and every takeover needs a reset.
+constexpr Options limited_array(Options base = {}) {
+  base.lio_preemption = true;
+  base.max_registrations = 256;
+  base.commands_per_second = 100'000;
+  base.login_time = 15ms;
+  base.key_change_time = 10ms;
+  return base;
+}
 
 }  // namespace atsfs::san

@@ -124,14 +124,24 @@ void Engine::accept(const JobHandle& job) {
   if (operation == Operation::compare_and_write && options.loose_compare_and_write)
     compare_early(*job);
   Duration service = draw(options.service_delay);
-  if (options.commands_per_second > 0) {
-    service += controller_.join(runtime.now(), 1, options.commands_per_second);
-  }
+  service += time_in_controller(operation);
   if (operation == Operation::unmap || operation == Operation::write_same) {
     uint64_t sectors = std::min(sectors_of(job->decoded), options.bytes / sector_bytes);
     service += time_to_zero(sectors * sector_bytes);
   }
   after(service, job, &Engine::leave_queue);
+}
+
+// A PERSISTENT RESERVE OUT takes its time even if it changes nothing, or ends in a conflict.
+Duration Engine::time_in_controller(Operation operation) {
+  const bool are_keys_slow = options.key_change_time > Duration::zero();
+  if (are_keys_slow && operation == Operation::reserve_out) {
+    return controller_.occupy(runtime.now(), options.key_change_time);
+  }
+  if (options.commands_per_second > 0) {
+    return controller_.join(runtime.now(), 1, options.commands_per_second);
+  }
+  return are_keys_slow ? controller_.occupy(runtime.now(), {}) : Duration::zero();
 }
 
 // With a limit on the rate, zeroings queue for it in the order in which they were accepted.
@@ -149,8 +159,12 @@ Duration Engine::time_on_link(Bottleneck& direction, uint64_t data_bytes) {
 
 Duration Engine::Bottleneck::join(Instant now, uint64_t units, uint64_t per_second) {
   const double seconds = std::min(double(units) / double(per_second), 3600.0);
+  return occupy(now, std::chrono::duration_cast<Duration>(seconds * 1s));
+}
+
+Duration Engine::Bottleneck::occupy(Instant now, Duration length) {
   std::lock_guard exclusive(mutex);
-  free_at = std::max(free_at, now) + std::chrono::duration_cast<Duration>(seconds * 1s);
+  free_at = std::max(free_at, now) + length;
   return free_at - now;
 }
 

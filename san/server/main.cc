@@ -72,6 +72,13 @@ Result<Delay> parse_delay(std::string_view text) {
 }
 
 void add_personality(CLI::App& serve, Options& array) {
+  // Options take effect in the order in which they are added, so the others override this one.
+  serve
+      .add_option_function<std::string>(
+          "--preset", [&array](const std::string&) { array = limited_array(array); },
+          "limited: 256 keys, 100,000 commands a second, slow logins and changes of keys, and a "
+          "preemption that does not drain")
+      ->check(CLI::IsMember({"limited"}));
   add_choice(serve, "--reservations", array.reservations,
              {{"nexus", Reservations::by_nexus},
               {"name", Reservations::by_name},
@@ -80,6 +87,8 @@ void add_personality(CLI::App& serve, Options& array) {
               {"none", Reservations::none}},
              "What a registration belongs to; name is as on Linux LIO (default nexus)");
   serve.add_option("--max-registrations", array.max_registrations)->capture_default_str();
+  add_parsed(serve, "--key-change-time", array.key_change_time, parse_duration,
+             "Each PERSISTENT RESERVE OUT holds up all later commands for this long");
   serve.add_option("--max-room-for-keys", array.max_room_for_keys,
                    "Reject a READ KEYS that offers more bytes");
   serve.add_option("--max-sessions", array.max_sessions, "Refuse a login beyond so many");
