@@ -1,31 +1,35 @@
 #include "image/freeing.h"
 
 #include "base/hooks.h"
-#include "image/tidy_turn.h"
 
 namespace atsfs {
 namespace {
 
-constexpr size_t parallel_regions = 16;
-// Others wait for a file that is in use to be tidied, so its batches are small and have gaps
-// between them. A deleted file's are large, so that each visit to a region frees more.
-constexpr size_t batch_blocks = 2048;
-constexpr size_t orphan_batch_blocks = 64 * 1024;
+// Others may be waiting for a brief turn to end, so its batch is small, and a gap follows it.
+constexpr size_t brief_batch_blocks = 2048;
+constexpr Duration brief_turn = 100ms;
+// Other batches are large, so that each visit to a region frees more.
+constexpr size_t batch_blocks = 32 * 1024;
 // One release is a migration, and must not wait. A run of them is a program that keeps opening
 // and closing the file.
 constexpr uint32_t turns_that_give_way = 3;
+
+uint64_t blocks_to_free(const RootPage& root, bool is_deleted) {
+  return uint64_t(root.discarded_blocks) + (is_deleted ? root.live_blocks : 0);
+}
 
 // What is done in one turn.
 struct Turn {
   Image& image;
   TidyTurn& tidy_turn;
-  Regions& regions;
+  Freeing& freeing;
   TidyQueue::Job& job;
+  FreeingPace::Step step;  // for all but the visits of a large batch
 
   Task<Result<Tidied>> tidy(TidyTurn::Kind kind);
-  Task<Status> free_batch(size_t limit, TidyTurn::Release release);
-  Task<Result<RegionPointer>> borrow(Block block);
-  Task<Status> free_in_region(std::span<const Discarded> blocks, std::shared_ptr<Pass> awaited);
+  Task<Result<std::vector<Discarded>>> hide_batch(size_t limit, TidyTurn::Release release);
+  Task<Status> free_briefly(TidyTurn::Release release);
+  Task<Status> free_large_batch();
   Task<Result<Tidied>> remove_orphan();
 };
 
@@ -36,32 +40,30 @@ Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
     CO_ASSIGN(Pass pass, tidy_turn.step());
     CO_TRY(co_await (orphan ? pass->discard_everything() : pass->scrub()));
   }
-  if (job.cursor == LogicalBlock{}) job.wanted_in_pass.clear();
+  if (job.cursor == LogicalBlock{}) {
+    job.wanted_in_pass.clear();
+    job.ran_out_of_time = false;
+  }
   const bool insists = kind == TidyTurn::Kind::shared_with_users &&
                        job.turns_cut_short >= turns_that_give_way &&
                        guard("releases_do_not_starve_frees");
-  auto release = insists ? TidyTurn::Release::waits : TidyTurn::Release::goes_first;
-  do {
-    job.pending_blocks = content->root().discarded_blocks;
-    CO_TRY(co_await free_batch(orphan ? orphan_batch_blocks : batch_blocks,
-                               std::exchange(release, TidyTurn::Release::goes_first)));
-  } while (job.cursor < logical_end && kind != TidyTurn::Kind::background);
+  if (insists) CO_TRY(co_await free_briefly(TidyTurn::Release::waits));
+  if (kind == TidyTurn::Kind::background) {
+    CO_TRY(co_await free_briefly(TidyTurn::Release::goes_first));
+  } else {
+    while (job.cursor < logical_end) CO_TRY(co_await free_large_batch());
+  }
   job.pending_blocks = content->root().discarded_blocks;
   if (job.cursor < logical_end) co_return Tidied::more;
 
   job.cursor = {};
-  Result<Tidied> outcome = job.pending_blocks == 0 ? Tidied::done : Tidied::blocked;
-  if (orphan && outcome == Tidied::done) outcome = co_await remove_orphan();
+  Result<Tidied> outcome = job.ran_out_of_time ? Tidied::more : Tidied::blocked;
+  if (job.pending_blocks == 0) outcome = orphan ? co_await remove_orphan() : Tidied::done;
   job.wanted = job.wanted_in_pass;
   co_return outcome;
 }
 
-Task<Status> Turn::free_batch(size_t limit, TidyTurn::Release release) {
-  std::shared_ptr<Pass> awaited;
-  if (release == TidyTurn::Release::waits) {
-    CO_ASSIGN(Pass pass, tidy_turn.step(release));
-    awaited = std::make_shared<Pass>(std::move(pass));
-  }
+Task<Result<std::vector<Discarded>>> Turn::hide_batch(size_t limit, TidyTurn::Release release) {
   const std::shared_ptr<Content> content = image.content();
   Discards& discards = content->discards();
   std::vector<Discarded> blocks;
@@ -69,7 +71,7 @@ Task<Status> Turn::free_batch(size_t limit, TidyTurn::Release release) {
   {
     CO_ASSIGN(Pass pass, tidy_turn.step());
     CO_ASSIGN(blocks, co_await discards.collect(job.cursor, limit));
-    if (blocks.empty()) co_return ok();
+    if (blocks.empty()) co_return blocks;
     published = discards.last_discard();
     if (guard("discard_is_published_before_free")) CO_TRY(co_await pass->publish());
   }
@@ -80,47 +82,29 @@ Task<Status> Turn::free_batch(size_t limit, TidyTurn::Release release) {
     CO_TRY(co_await tidy_turn.raise_reuse_count());
     discards.note_hidden(published);
   }
-
-  std::ranges::sort(blocks, {}, &Discarded::block);
-  const Geometry& geometry = image.context().geometry();
-  TaskGroup group(image.context().session.runtime());
-  for (auto first = blocks.begin(); first != blocks.end() && tidy_turn.step();) {
-    auto end = std::find_if(first, blocks.end(), [&](const Discarded& other) {
-      return geometry.region_of(other.block) != geometry.region_of(first->block);
-    });
-    if (group.running() >= parallel_regions) awaited.reset();
-    co_await group.wait_until_fewer_than(parallel_regions);
-    group.spawn(free_in_region({std::exchange(first, end), end}, awaited));
-  }
-  awaited.reset();
-  co_return co_await group.join();
+  co_return blocks;
 }
 
-Task<Result<RegionPointer>> Turn::borrow(Block block) {
-  const RegionIndex index = image.context().geometry().region_of(block);
-  CO_ASSIGN(RegionPointer region, co_await regions.borrow(index));
-  if (!region && job.wanted_in_pass.size() < regions_wanted_at_once) {
-    reached("free_waits_for_region");
-    job.wanted_in_pass.insert(index);
+Task<Status> Turn::free_briefly(TidyTurn::Release release) {
+  std::optional<Pass> awaited;
+  if (release == TidyTurn::Release::waits) {
+    CO_ASSIGN(Pass pass, tidy_turn.step(release));
+    awaited.emplace(std::move(pass));
   }
-  co_return region;
-}
-
-Task<Status> Turn::free_in_region(std::span<const Discarded> blocks,
-                                  std::shared_ptr<Pass> awaited) {
-  ATSFS_ASSERT(!blocks.empty());
-  CO_ASSIGN(RegionPointer region, co_await borrow(blocks[0].block));
-  if (!region) co_return ok();
-  Status status;
-  for (const Discarded& discarded : blocks) {
-    auto pass = tidy_turn.step();
-    if (!pass) break;
-    status = co_await (*pass)->discards().free(discarded, *region);
-    if (!status) break;
-  }
-  awaited.reset();  // the array may take long to unmap them, and that needs no lease
-  CO_TRY(co_await regions.give_back(std::move(region)));
+  CO_ASSIGN(auto blocks, co_await hide_batch(brief_batch_blocks, release));
+  FreeBatch batch(image.context(), freeing, tidy_turn, job, std::move(blocks));
+  const Status status = co_await batch.free_for(brief_turn, std::move(awaited));
+  job.ran_out_of_time |= !batch.is_complete();
   co_return status;
+}
+
+Task<Status> Turn::free_large_batch() {
+  CO_ASSIGN(auto blocks, co_await hide_batch(batch_blocks, TidyTurn::Release::goes_first));
+  if (blocks.empty()) co_return ok();
+  FreeBatch batch(image.context(), freeing, tidy_turn, job, std::move(blocks));
+  CO_TRY(co_await batch.free_all(std::move(step)));
+  CO_ASSIGN(step, co_await freeing.pace.begin_step());
+  co_return ok();
 }
 
 Task<Result<Tidied>> Turn::remove_orphan() {
@@ -134,14 +118,18 @@ Task<Result<Tidied>> Turn::remove_orphan() {
   bool blocked = false;
   for (uint32_t index = 0; index < max_map_blocks; ++index) {
     if (map_blocks[index] == Block{}) continue;
-    CO_ASSIGN(RegionPointer region, co_await borrow(map_blocks[index]));
-    blocked |= !region;
-    if (!region) continue;
+    const RegionIndex home = image.context().geometry().region_of(map_blocks[index]);
+    CO_ASSIGN(RegionPointer region, co_await freeing.regions.borrow(home));
+    if (!region) {
+      blocked = true;
+      note_wanted(job, home);
+      continue;
+    }
     Status status = fail(Code::not_ready, "the lease was released");
     if (auto pass = tidy_turn.step()) {
       status = co_await (*pass)->discards().free_map_block(index, *region);
     }
-    CO_TRY(co_await regions.give_back(std::move(region)));
+    CO_TRY(co_await freeing.regions.give_back(std::move(region)));
     CO_TRY(status);
   }
   if (blocked) co_return Tidied::blocked;
@@ -171,7 +159,13 @@ Task<Status> move_time_on(ImageContext& context, const FileRecords& records, con
 
 }  // namespace
 
-Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
+void count_pending_blocks(Image& image, TidyQueue::Job& job) {
+  if (!image.is_writer() || !image.content()) return;
+  const bool is_deleted = image.lease_holder().condition() == Condition::deleted;
+  job.pending_blocks = blocks_to_free(image.content()->root(), is_deleted);
+}
+
+Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
                                TidyQueue::Job& job) {
   HostSession& session = image->context().session;
   if (!image->is_writer()) {
@@ -185,12 +179,18 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions,
                                 image->context().registry.has_ended(records.lease.writer) &&
                                 guard("sweep_starts_successors_time");
     if (records.is_linked() && !needs_tidying(root.page) && !awaits_release) co_return Tidied::done;
+    const bool is_a_peers = !image->context().registry.has_ended(records.lease.writer);
+    job.pending_blocks = is_a_peers ? 0 : blocks_to_free(root.page, !records.is_linked());
   }
+  count_pending_blocks(*image, job);
+  if (job.is_large() && !job.runs_as_large) co_return Tidied::more;
+
+  CO_ASSIGN(FreeingPace::Step step, co_await freeing.pace.begin_step());
   TidyTurn tidy_turn(*image);
   const Result<TidyTurn::Kind> kind = co_await tidy_turn.begin();
   Result<Tidied> outcome = Tidied::blocked;
   if (kind) {
-    Turn turn{*image, tidy_turn, regions, job};
+    Turn turn{*image, tidy_turn, freeing, job, std::move(step)};
     outcome = co_await turn.tidy(*kind);
     const bool cut_short = failed_with(outcome, Code::not_ready) || !tidy_turn.step();
     job.turns_cut_short = cut_short ? job.turns_cut_short + 1 : 0;

@@ -5,7 +5,7 @@
 // record takes the block from the one to the other.
 #pragma once
 
-#include "image/image.h"
+#include "image/free_batch.h"
 
 namespace atsfs {
 
@@ -15,7 +15,10 @@ enum class Tidied {
   blocked,  // by regions or a lease that other hosts have
 };
 
+// Brings the job's count up to date, if this host has the file's map.
+void count_pending_blocks(Image& image, TidyQueue::Job& job);
+
 // One turn at one file. `job` carries the position from turn to turn.
-Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Regions& regions, TidyQueue::Job& job);
+Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing, TidyQueue::Job& job);
 
 }  // namespace atsfs

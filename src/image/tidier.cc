@@ -2,12 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "image/freeing.h"
-
 namespace atsfs {
 namespace {
 
-constexpr uint32_t max_jobs = 8;
 constexpr Duration gap_between_turns = 100ms;
 
 }  // namespace
@@ -17,7 +14,7 @@ Tidier::Tidier(ImageContext& context, Images& images, Regions& regions)
       session_(context.session),
       queue_(context.tidy_queue),
       images_(images),
-      regions_(regions) {}
+      freeing_{regions, {session_, context.registry, context.heartbeat}} {}
 
 void Tidier::start() { session_.background().spawn(run()); }
 
@@ -36,7 +33,7 @@ Task<> Tidier::run() {
     Duration rest = session_.beat_interval();
     std::vector<std::pair<Duration, FileId>> due;
     for (auto& [file, job] : queue_.jobs()) {
-      if (job.running) continue;
+      if (job.running || places(job.is_large()) == 0) continue;
       if (job.not_before > now) {
         rest = std::min(rest, std::max<Duration>(job.not_before - now, 1ms));
       } else {
@@ -45,8 +42,10 @@ Task<> Tidier::run() {
     }
     // Those that have waited longest, or a few busy files could have every turn.
     std::ranges::sort(due);
-    due.resize(std::min<size_t>(due.size(), max_jobs - running_));
-    for (auto [since, file] : due) session_.background().spawn(work(file, queue_.jobs().at(file)));
+    for (auto [since, file] : due) {
+      Job& job = queue_.jobs().at(file);
+      if (places(job.is_large()) > 0) session_.background().spawn(work(file, job));
+    }
     update_bulletin();
     if (!co_await session_.wait(queue_.changed(), rest)) break;
   }
@@ -56,7 +55,8 @@ void Tidier::update_bulletin() {
   Bulletin& bulletin = context_.heartbeat.bulletin();
   std::set<RegionIndex> wanted;
   bulletin.pending_frees = 0;
-  for (const auto& [file, job] : queue_.jobs()) {
+  for (auto& [file, job] : queue_.jobs()) {
+    if (const auto image = images_.find(file)) count_pending_blocks(*image, job);
     bulletin.pending_frees += job.pending_blocks;
     wanted.insert(job.wanted.begin(), job.wanted.end());
   }
@@ -68,15 +68,16 @@ void Tidier::update_bulletin() {
 }
 
 Task<> Tidier::work(FileId file, Job& job) {
-  ATSFS_ASSERT(!job.running && running_ < max_jobs);
-  ++running_;
+  ATSFS_ASSERT(!job.running && places(job.is_large()) > 0);
+  job.runs_as_large = job.is_large();
+  --places(job.runs_as_large);
   job.running = true;
   job.asked_at.reset();
   co_await session_.runtime().yield();
   const uint64_t additions = job.additions;
-  Result<Tidied> outcome = co_await tidy_once(images_.get(file), regions_, job);
+  Result<Tidied> outcome = co_await tidy_once(images_.get(file), freeing_, job);
   job.running = false;
-  --running_;
+  ++places(job.runs_as_large);
   if (!outcome) spdlog::debug("cannot tidy file {} now: {}", file.index, outcome.error().message);
 
   const bool may_pass = failed_with(outcome, Code::busy) || failed_with(outcome, Code::damaged);

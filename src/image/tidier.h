@@ -2,6 +2,7 @@
 // is waiting for. freeing.h has the work itself.
 #pragma once
 
+#include "image/freeing.h"
 #include "image/images.h"
 
 namespace atsfs {
@@ -16,6 +17,7 @@ class Tidier {
  private:
   using Job = TidyQueue::Job;
 
+  uint32_t& places(bool is_large) { return is_large ? large_places_ : small_places_; }
   Task<> run();
   void update_bulletin();
   Task<> work(FileId file, Job& job);
@@ -24,8 +26,9 @@ class Tidier {
   HostSession& session_;
   TidyQueue& queue_;
   Images& images_;
-  Regions& regions_;
-  uint32_t running_ = 0;
+  Freeing freeing_;
+  // Places that are left. Many large jobs at once have more blocks in each region to share a visit.
+  uint32_t small_places_ = 8, large_places_ = 32;
 };
 
 }  // namespace atsfs

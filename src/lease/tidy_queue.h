@@ -22,6 +22,11 @@ class TidyQueue {
     LogicalBlock cursor;
     uint64_t pending_blocks = 0;
     std::set<RegionIndex> wanted, wanted_in_pass;
+    bool ran_out_of_time = false;  // a turn of this pass has left blocks for the next pass
+    bool runs_as_large = false;    // it was large when its turn began
+
+    // Large jobs take minutes, and wait in a line of their own.
+    bool is_large() const { return pending_blocks > 256; }
   };
 
   TidyQueue(HostSession& session, Heartbeat& heartbeat)

@@ -39,7 +39,7 @@ Task<Status> Discards::revive(Discarded discarded) {
   const auto [logical, block] = discarded;
   if (!reviving_.insert(logical).second) co_return co_await context_.session.wait(revived_);
   reached("discarded_block_revived");
-  if (guard("revived_block_is_not_freed")) freeable_.erase(logical);
+  if (guard("revived_block_is_not_freed")) end_freeable(logical);
   Status status;
   if (guard("revived_block_is_zeroed")) status = co_await io_.zero({&discarded.block, 1});
   if (status) status = co_await map_.prepare_step(logical);
@@ -50,7 +50,8 @@ Task<Status> Discards::revive(Discarded discarded) {
 }
 
 Task<Result<std::vector<Discarded>>> Discards::collect(LogicalBlock& cursor, size_t limit) {
-  freeable_.clear();
+  collected_.clear();
+  is_freeable_.clear();
   last_collected_ = 0;
   std::vector<Discarded> found;
   while (found.size() < limit) {
@@ -66,7 +67,8 @@ Task<Result<std::vector<Discarded>>> Discards::collect(LogicalBlock& cursor, siz
       any |= entry.is_discarded();
       if (entry.is_discarded() && !reviving_.contains(logical)) {
         found.push_back({logical, entry.block()});
-        freeable_.insert(logical);
+        collected_.push_back(logical);
+        is_freeable_.push_back(true);
       }
       ++logical;
     }
@@ -78,10 +80,18 @@ Task<Result<std::vector<Discarded>>> Discards::collect(LogicalBlock& cursor, siz
   co_return found;
 }
 
+bool Discards::end_freeable(LogicalBlock logical) {
+  const size_t place = std::ranges::lower_bound(collected_, logical) - collected_.begin();
+  if (place == collected_.size() || collected_[place] != logical || !is_freeable_[place])
+    return false;
+  is_freeable_[place] = false;
+  return true;
+}
+
 Task<Status> Discards::free(Discarded discarded, HeldRegion& region) {
   const auto [logical, block] = discarded;
   CO_TRY(co_await map_.prepare_step(logical));
-  if (freeable_.erase(logical) == 0) co_return ok();
+  if (!end_freeable(logical)) co_return ok();
   CO_TRY(check_used(region, block));
   map_.commit({.change = Change::free, .logical = logical, .block = block}, &region);
   ++context_.blocks_freed;

@@ -3,7 +3,7 @@
 //   live --discard()--> discarded --collect()--> freeable --free()--> hole
 //     ^------------------revive()-------------------'
 //
-// A block is freed only while it is in `freeable_`, and a revival takes it out before it waits.
+// A block is freed only while it is freeable, and a revival ends that before it waits.
 #pragma once
 
 #include "map/block_io.h"
@@ -39,10 +39,16 @@ class Discards {
   Task<Status> free_map_block(uint32_t index, HeldRegion& region);
 
  private:
+  // Returns whether it was freeable.
+  bool end_freeable(LogicalBlock logical);
+
   ImageContext& context_;
   JournalledMap& map_;
   BlockIo& io_;
-  std::set<LogicalBlock> reviving_, freeable_;
+  std::set<LogicalBlock> reviving_;
+  // The last collection, in order. A million blocks may be waiting on a host, so it is no set.
+  std::vector<LogicalBlock> collected_;
+  std::vector<bool> is_freeable_;
   // Discards are numbered, and those of earlier tenures count as the first.
   uint64_t last_discard_ = 1, last_collected_ = 0, hidden_through_ = 0;
   // Those that may have discarded blocks, by their first entry, each with its last discard.

@@ -107,8 +107,8 @@ std::vector<Extent> OwnedRegion::extents_of(std::span<const uint32_t> offsets) c
   return extents;
 }
 
-Task<Status> OwnedRegion::zero(uint32_t limit) {
-  const std::vector<uint32_t> offsets = begin_batch(limit);
+Task<Status> OwnedRegion::zero(uint32_t limit, const BlockBitmap* among) {
+  const std::vector<uint32_t> offsets = begin_batch(limit, among);
   if (offsets.empty()) co_return ok();
   const std::vector<Extent> extents = extents_of(offsets);
   Status zeroed;
@@ -117,6 +117,19 @@ Task<Status> OwnedRegion::zero(uint32_t limit) {
   }
   end_batch(offsets, zeroed.has_value());
   co_return zeroed;
+}
+
+Task<Result<bool>> OwnedRegion::zero_freed(uint32_t runs) {
+  uint32_t blocks = 0;
+  for (uint32_t offset = 0; offset < session_.geometry().region_blocks; ++offset) {
+    if (!freed_.test(offset)) continue;
+    const bool begins_a_run = offset == 0 || !freed_.test(offset - 1);
+    if (begins_a_run && runs-- == 0) break;
+    ++blocks;
+  }
+  if (blocks == 0) co_return false;
+  CO_TRY(co_await zero(blocks, &freed_));
+  co_return true;
 }
 
 Task<Result<bool>> OwnedRegion::unmap(uint32_t limit) {

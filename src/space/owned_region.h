@@ -27,6 +27,7 @@ class OwnedRegion {
   uint32_t ready_blocks() const { return ready_count_; }
   uint32_t idle_dirty_blocks() const { return dirty_count_ - busy_count_; }
   uint32_t free_blocks() const { return ready_count_ + dirty_count_; }
+  bool is_dirty_only_by_frees() const { return idle_dirty_blocks() == freed_.count(); }
   bool is_used(Block block) const;
 
   Block first_ready() const;
@@ -34,7 +35,9 @@ class OwnedRegion {
   void apply(const JournalRecord& record, Sequence end);
 
   // Makes up to `limit` idle dirty blocks ready. Calls may overlap.
-  Task<Status> zero(uint32_t limit);
+  Task<Status> zero(uint32_t limit, const BlockBitmap* among = nullptr);
+  // Makes ready up to so many runs of the blocks that were freed here. False if there were none.
+  Task<Result<bool>> zero_freed(uint32_t runs);
   // Offers a thin array up to `limit` of the dirty blocks that were freed here. They stay dirty,
   // since it may ignore that. False if there were none.
   Task<Result<bool>> unmap(uint32_t limit);

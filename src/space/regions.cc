@@ -6,6 +6,7 @@ namespace atsfs {
 namespace {
 
 constexpr size_t parallel_checkpoints = 8;
+constexpr uint32_t runs_zeroed_at_once = 4;
 
 }  // namespace
 
@@ -80,18 +81,25 @@ Task<Result<RegionPointer>> Regions::borrow(RegionIndex index) {
   co_return region;
 }
 
-Task<Status> Regions::give_back(RegionPointer region) {
-  // This returns the space to a thin array. If it fails, the next owner zeroes the blocks.
+// Zeros cost a command for each run of blocks, and one UNMAP takes many runs. So zeros are only for
+// a region that is otherwise zeroed, which its next owner can then use at once. If this fails, that
+// owner zeroes the blocks.
+Task<> Regions::return_space_to_array(HeldRegion& region) {
   const DeviceInfo& lun = session_.device().info();
-  if (lun.zeroing_unmaps()) {
-    (void)co_await region->zero(max_region_blocks);
+  const bool is_worth_zeros = region.pooled || region.is_dirty_only_by_frees() || !lun.takes_unmap;
+  if (lun.zeroing_unmaps() && is_worth_zeros) {
+    while (co_await region.zero_freed(runs_zeroed_at_once) == true) changed_.notify_all();
   } else if (lun.takes_unmap) {
     // A few at a time where the pool may need the others meanwhile.
     constexpr uint32_t few = 16;
-    while (co_await region->unmap(region->pooled ? few : max_region_blocks) == true) {
+    while (co_await region.unmap(region.pooled ? few : max_region_blocks) == true) {
       changed_.notify_all();
     }
   }
+}
+
+Task<Status> Regions::give_back(RegionPointer region) {
+  co_await return_space_to_array(*region);
   ATSFS_ASSERT(region->is_owned() && region->pins > 0);
   --region->pins;
   changed_.notify_all();

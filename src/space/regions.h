@@ -50,6 +50,7 @@ class Regions {
 
  private:
   Task<Result<RegionPointer>> race_for(RegionPointer region);
+  Task<> return_space_to_array(HeldRegion& region);
   Task<Status> disown(RegionIndex index);
 
   HostSession& session_;
