@@ -19,6 +19,7 @@ sys.path.append(str(ROOT / "tools"))
 
 import report
 import scenarios_fleet
+import scenarios_freeing
 import scenarios_growth
 import scenarios_host
 import scenarios_image
@@ -63,6 +64,8 @@ SCENARIOS = {
     "silent-path": (scenarios_tails.silent_path, FRONT_ENDS, ["200us"]),
     "checkpoints": (scenarios_tails.checkpoints, FRONT_ENDS, LATENCIES),
     "trim": (scenarios_tails.trim, FRONT_ENDS, LATENCIES),
+    "fleet-trim": (scenarios_freeing.fleet_trim, ["fuse"], LATENCIES),
+    "mass-delete": (scenarios_freeing.mass_delete, ["fuse"], LATENCIES),
     "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),
     "first-use": (scenarios_reserve.first_use, ["fuse"], LATENCIES),
     "while-filling": (scenarios_reserve.while_filling, ["fuse"], LATENCIES),

@@ -165,6 +165,10 @@ TARGETS = [
     cost("silent-path", "With one path of four silent at times, p99 ms", "p99_ms", "calm_p99_ms", 2),
     cost("checkpoints", "With checkpoints and wraps, p99.9 ms", "p999_ms", "thick", 2),
     rate("checkpoints", "Wraps of the journal meanwhile", "wraps", bound=1),
+    cost("fleet-trim", "Every host trims: guests' p99 ms", "p99_ms", "calm_p99_ms", 2),
+    rate("fleet-trim", "Every host trims: MiB freed a second", "freed_mib_per_s"),
+    cost("mass-delete", "1,000 images are deleted: guests' p99 ms", "p99_ms", "calm_p99_ms", 2),
+    rate("mass-delete", "MiB freed a second, for 25 TiB in two hours", "freed_mib_per_s", bound=3641),
     cost("trim", "Trim of 4 GiB with 100 blocks, ms", "ms_4g_100"),
     *(
         cost("trim", f"Trim of 4 TiB with {blocks} blocks, ms", f"ms_4t_{blocks}")

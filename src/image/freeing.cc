@@ -160,7 +160,8 @@ Task<Status> move_time_on(ImageContext& context, const FileRecords& records, con
 }  // namespace
 
 void count_pending_blocks(Image& image, TidyQueue::Job& job) {
-  if (!image.is_writer() || !image.content()) return;
+  const ImageState state = image.lease_holder().state();
+  if (state != ImageState::writing && state != ImageState::tidying) return;
   const bool is_deleted = image.lease_holder().condition() == Condition::deleted;
   job.pending_blocks = blocks_to_free(image.content()->root(), is_deleted);
 }
@@ -168,6 +169,7 @@ void count_pending_blocks(Image& image, TidyQueue::Job& job) {
 Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
                                TidyQueue::Job& job) {
   HostSession& session = image->context().session;
+  bool awaits_release = false;
   if (!image->is_writer()) {
     // Most files that a sweep brings need nothing, and their leases are wanted elsewhere.
     CO_ASSIGN(FileRecords records, co_await read_file(session, image->id()));
@@ -175,21 +177,26 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
     CO_ASSIGN(auto root, co_await read_root(session, image->id(), records.lease.has_root));
     CO_TRY(co_await move_time_on(image->context(), records, root.page));
     // Taking the lease starts the time that a dead holder's successor has.
-    const bool awaits_release = records.lease.awaits_release &&
-                                image->context().registry.has_ended(records.lease.writer) &&
-                                guard("sweep_starts_successors_time");
+    awaits_release = records.lease.awaits_release &&
+                     image->context().registry.has_ended(records.lease.writer) &&
+                     guard("sweep_starts_successors_time");
     if (records.is_linked() && !needs_tidying(root.page) && !awaits_release) co_return Tidied::done;
     const bool is_a_peers = !image->context().registry.has_ended(records.lease.writer);
     job.pending_blocks = is_a_peers ? 0 : blocks_to_free(root.page, !records.is_linked());
   }
-  count_pending_blocks(*image, job);
-  if (job.is_large() && !job.runs_as_large) co_return Tidied::more;
+  auto is_in_the_wrong_line = [&] {
+    count_pending_blocks(*image, job);
+    return job.is_large() && !job.runs_as_large && !awaits_release;
+  };
+  if (is_in_the_wrong_line()) co_return Tidied::more;
 
   CO_ASSIGN(FreeingPace::Step step, co_await freeing.pace.begin_step());
   TidyTurn tidy_turn(*image);
   const Result<TidyTurn::Kind> kind = co_await tidy_turn.begin();
   Result<Tidied> outcome = Tidied::blocked;
-  if (kind) {
+  if (kind && is_in_the_wrong_line()) {
+    outcome = Tidied::more;
+  } else if (kind) {
     Turn turn{*image, tidy_turn, freeing, job, std::move(step)};
     outcome = co_await turn.tidy(*kind);
     const bool cut_short = failed_with(outcome, Code::not_ready) || !tidy_turn.step();

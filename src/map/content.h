@@ -20,6 +20,7 @@
 #include <list>
 
 #include "map/discards.h"
+#include "map/part_discards.h"
 #include "map/range_lock.h"
 #include "map/shortcuts.h"
 
@@ -130,6 +131,7 @@ class Content {
   Task<Status> zero_in_place(uint64_t begin, uint64_t end, Locking locking = Locking::by_page);
   Task<Status> zero_part_of_block(uint64_t begin, uint64_t end);
   Task<Status> discard(LogicalBlock first, LogicalBlock end, Locking locking);
+  Task<Status> discard_if_emptied(uint64_t begin, uint64_t end);
   Task<Status> make_end_known();
   Task<Status> clear_beyond_end();
 
@@ -138,6 +140,7 @@ class Content {
   const std::shared_ptr<JournalledMap> map_;  // a checkpoint or a read-ahead can outlive us
   BlockIo io_;
   Discards discards_;
+  PartDiscards part_discards_;
   Shortcuts shortcuts_;
   RangeLock ranges_;
   Semaphore touching_;

@@ -16,6 +16,7 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
   const LogicalBlock first = block_at(offset), end = block_after(offset + length);
+  part_discards_.forget(first, end);
   const uint32_t held = root().live_blocks + root().discarded_blocks;
   if (end - first > held + blocks_between_yields) {
     // Rather than fill the volume, and pause every growing guest, only to fail.
@@ -131,8 +132,32 @@ Task<Status> Content::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool
       CO_TRY(co_await zero_part_of_block(offset_of(end_whole), end));
     }
   }
+  CO_TRY(co_await discard_if_emptied(offset, std::min(end, offset_of(first_whole))));
+  CO_TRY(co_await discard_if_emptied(offset_of(end_whole), end));
   if (!keep_size) CO_TRY(co_await extend(end));
   co_return co_await map_->written();
+}
+
+// The range is a part of one block, and has been zeroed. If the block cannot be read, it stays.
+Task<Status> Content::discard_if_emptied(uint64_t begin, uint64_t end) {
+  if (begin >= end) co_return ok();
+  const LogicalBlock logical = block_at(begin);
+  CO_TRY(co_await map_->load(logical));
+  if (!locate(Intent::read, logical).is_block()) co_return ok();
+  if (!part_discards_.note(begin, end, root().size)) co_return ok();
+
+  auto ticket = co_await ranges_.exclusive(offset_of(logical), offset_of(logical + 1));
+  CO_TRY(co_await map_->load(logical));
+  const Location found = locate(Intent::read, logical);
+  if (!found.is_block()) co_return ok();
+  {
+    auto turn = co_await context_.reading_emptied_blocks.acquire();
+    Bytes bytes(block_bytes);
+    const iovec whole = as_iovec(bytes);
+    if (!co_await io_.read(found.block, 0, {&whole, 1})) co_return session_.alive();
+    if (!is_all_zeros(bytes) && guard("emptied_block_is_read")) co_return ok();
+  }
+  co_return co_await discard(logical, logical + 1, Locking::by_caller);
 }
 
 Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end, Locking locking) {

@@ -31,6 +31,7 @@ struct ImageContext : LeaseContext {
   Neighbours through_workers{session.runtime(), std::max<size_t>(session.device().workers(), 1)};
   std::deque<Neighbours> on_workers = neighbours_on_workers(session.device());
   Semaphore reading_ahead{session.runtime()};
+  Semaphore reading_emptied_blocks{session.runtime(), 4};  // a MiB each: see part_discards.h
   Semaphore patching{session.runtime(), max_patches_per_host};
   Lineage lineage;             // known once it has joined
   bool records_times = false;  // see names/attributes.h

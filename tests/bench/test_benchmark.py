@@ -20,6 +20,7 @@ def run_benchmark(*arguments):
     "scenarios",
     [
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
+        "fleet-trim,mass-delete",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         pytest.param("host,storm-busy,storm-cold,storm-volatile,checkpoints", marks=SECOND_LANE),
         pytest.param(

@@ -83,7 +83,7 @@ Task<Status> make_and_delete_files(Runtime& runtime, Volume& volume) {
   co_return ok();
 }
 
-// No fault at all. About one seed in 70 has a free overtake the last checkpoint.
+// No fault at all. About one seed in 250 has a free overtake the last checkpoint.
 SCENARIO(an_unmount_while_many_files_are_being_freed) {
   Dice dice(seed);
   ClusterOptions options = small_cluster(seed, 1);
