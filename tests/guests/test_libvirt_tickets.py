@@ -20,7 +20,7 @@ def make_site(make_lab):
 
 def change_image(site):
     site.lab.wait_for_release("disk")
-    subprocess.run(["qemu-io", "-c", "write 2M 4k", site.lab.hosts[0].mount / "disk"], check=True)
+    subprocess.run(["qemu-io", "-c", "write 2M 4k", site.lab.hosts[-1].mount / "disk"], check=True)
     site.lab.wait_for_release("disk")
 
 
