@@ -32,10 +32,9 @@ bool is_unflushed[DISKS];
 #define PRESENT 1
 #define LEFT 2
 #define SUPERSEDED 3
-byte stage[DISKS], token_life[DISKS], seen[DISKS], rival[DISKS] = 1, seen_at_hand_over[DISKS];
+byte stage[DISKS], token_life[DISKS], seen[DISKS], rival[DISKS] = 1;
 byte seen_sharing[DISKS], token_breaks;
 bool has_run, has_handed_over, has_lock, is_suspended;
-#define OPENED_DURING 1
 
 /* What really happened, for the checks. */
 bool is_changed[DISKS], was_held[DISKS], lock_ended;
@@ -45,11 +44,8 @@ bool is_running;
 #define RIVAL(d) (last_holder[d] == HERE -> earlier_hold[d] : last_held_in[d])
 #define IS_WRITTEN(d) \
   (last_written_in[d] > seen[d] && !(stage[d] == PRESENT && last_writer[d] == token_life[d]))
-#define MAY_RUN(d) \
-  (stage[d] != SUPERSEDED && \
-   !(has_handed_over && last_written_in[d] > seen_at_hand_over[d] && \
-     GUARD(local_source_is_superseded)) && \
-   !(!has_run && last_written_in[d] > OPENED_DURING && GUARD(late_target_is_superseded)))
+/* By tickets.pml, a guest that arrives or has handed over is refused a disk that has changed. */
+#define MAY_RUN(d) (stage[d] != SUPERSEDED && !((has_handed_over || !has_run) && is_changed[d]))
 #define MAY_CARRY_ON(d) \
   (!(token_breaks != breaks && GUARD(restart_checks_lineage)) && \
    !(IS_WRITTEN(d) && GUARD(restart_checks_writes)))
@@ -118,7 +114,6 @@ inline end_life(d, is_taken_over) {
 inline forget(d) {
   stage[d] = FRESH;
   seen[d] = last_written_in[d];
-  seen_at_hand_over[d] = last_written_in[d];
   rival[d] = RIVAL(d);
   seen_sharing[d] = sharing[d]
 }
@@ -146,7 +141,7 @@ active proctype guest() {
   :: atomic { is_running && !is_suspended && releases < MAX_RELEASES ->
        releases++; is_running = false; leave(0); leave(1);
        if
-       :: has_handed_over = true; seen_at_hand_over[0] = seen[0]; seen_at_hand_over[1] = seen[1]
+       :: has_handed_over = true
        :: true
        fi }
   :: atomic { is_running && !is_suspended && !has_lock && life < MAX_LIVES ->

@@ -35,6 +35,9 @@ Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure
   const bool shares = !is_alone || is_shared(shown, lease_holder_.with_ended_holds());
   // A pair cannot tell two holds of one tenure apart.
   const bool ends_pairs = is_alone && !is_a_new_tenure && context_.session.has(Feature::handoffs);
+  // That ends its own too, and no ticket would tell the next daemon that it has been admitted.
+  if (ends_pairs && !context_.session.has(Feature::tickets))
+    holds_.amend(user, [&](GuestState& next) { next.credential = holds_.own({}, lease.tenure); });
   CO_TRY(co_await lease_holder_.amend_tickets([&](LeaseRecord& next) {
     stop_sharing(next, shown);
     if (!shares) next.shared = 0;

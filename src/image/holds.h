@@ -33,6 +33,7 @@ class Holds {
   // To let go would hit only the hold that the lease shows.
   bool may_let_go() const;
 
+  Credential own(Ticket ticket, Tenure tenure) const;  // for the guest whose hold it is
   void begin(User& user, const Finding& disk, Tenure tenure);
   void take_drawn_ticket(const User& user, Tenure tenure);
   void let_go(const User& holder);
@@ -54,7 +55,6 @@ class Holds {
  private:
   bool has_tickets() const { return context_.session.has(Feature::tickets); }
   Ticket new_ticket() const;
-  Credential own(Ticket ticket, Tenure tenure) const;
   bool is_needed(const User& holder) const;
   void end(const User& holder);
   void show_a_holder(LeaseRecord& lease) const;

@@ -166,9 +166,9 @@ Task<Status> LeaseHolder::take(Purpose purpose, Duration deadline, Readers reade
 }
 
 Task<Status> LeaseHolder::supply(Lease::Attempt::Lack lack, Claimant& claimant) {
-  if (lack == Lease::Attempt::Lack::a_settled_name) {
-    claimant.has_settled_the_name = true;
-    co_return co_await context_.settle_name(id_);
+  if (lack == Lease::Attempt::Lack::a_checked_name) {
+    claimant.has_checked_the_name = true;
+    co_return co_await context_.check_name(id_);
   }
   const LeaseRecord judged = lease_.record();
   CO_ASSIGN(const auto root, co_await read_root(session_, id_, judged.has_root));

@@ -41,9 +41,6 @@ struct Bulletin {
   // Whoever writes a file whose index, modulo 32, has its bit here: please read its lease. Also
   // apart.
   uint32_t handed_off = 0;
-  // Once it has counted them: likewise the files on which it has a stopped guest. Also apart.
-  bool has_counted_guests = false;
-  uint32_t stopped_on = 0;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -81,15 +78,16 @@ struct SlotRecord {
 
   std::string version;  // of its atsfs
   Features known_features;
-  Features features_in_use;  // those that it has heard to be on
-  bool is_joining = false;   // the name is only asked for: another live slot may have it
+  Features features_in_use;          // those that it has heard to be on
+  bool is_joining = false;           // the name is only asked for: another live slot may have it
+  std::array<uint8_t, 5> padding{};  // only versions before Feature::tickets use it
 
   static void fields(auto& codec, auto& self) {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
           self.recoverer, self.drained, self.reason, self.sweep_due, self.name, self.bulletin);
     codec(self.version, self.known_features, self.features_in_use, self.mute);
     codec(self.is_joining, self.paths, self.cost_a_host, self.bulletin.overdue_beats);
-    codec(self.bulletin.handed_off, self.bulletin.has_counted_guests, self.bulletin.stopped_on);
+    codec(self.bulletin.handed_off, self.padding);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

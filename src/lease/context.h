@@ -20,8 +20,8 @@ struct LeaseContext {
   Pulses pulses{registry};
   HostTag host;     // known once it has joined
   Lineage lineage;  // likewise
-  // Finishes a rename onto its name that an ended host has committed.
-  std::function<Task<Status>(FileId)> settle_name;
+  // See names/replaced_file.h.
+  std::function<Task<Status>(FileId)> check_name;
   bool closing = false;  // no lease may be taken
 
   const Geometry& geometry() const { return session.geometry(); }

@@ -122,9 +122,9 @@ Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, const Claimant& cla
                .is_only_tidying = found && next.background && found->host == next.writer,
                .is_asked_to_go = ruling == Ruling::ask};
     const bool may_have_been_replaced = (purpose == Purpose::write || purpose == Purpose::lock) &&
-                                        is_unreleased(next) && !claimant.has_settled_the_name &&
-                                        guard("claim_settles_an_ended_writers_name");
-    if (!found && may_have_been_replaced) outcome.lack = Attempt::Lack::a_settled_name;
+                                        is_unreleased(next) && !claimant.has_checked_the_name &&
+                                        guard("claim_checks_an_ended_writers_name");
+    if (!found && may_have_been_replaced) outcome.lack = Attempt::Lack::a_checked_name;
     if (!ruling) outcome.lack = Attempt::Lack::the_root_page;
     outcome.has_won = !found && is_judged && outcome.lack == Attempt::Lack::nothing;
     if (!outcome.has_won) return next == record() ? Decision::leave : Decision::write;

@@ -20,7 +20,7 @@ class Lease {
     bool is_only_tidying = false;  // the obstacle
     bool is_asked_to_go = false;   // likewise
     // What the Claimant must bring next time, since the last writer has ended without a release.
-    enum class Lack { nothing, the_root_page, a_settled_name } lack = Lack::nothing;
+    enum class Lack { nothing, the_root_page, a_checked_name } lack = Lack::nothing;
   };
 
   using Amendment = std::function<void(LeaseRecord&)>;  // it may be applied more than once

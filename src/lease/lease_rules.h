@@ -40,7 +40,7 @@ struct Claimant {
   const Bid* bid = nullptr;
 
   // What an earlier attempt has asked for: see Lease::Attempt.
-  bool has_settled_the_name = false;
+  bool has_checked_the_name = false;
   struct Written {
     Tenure in, when_last_held_in;
   };

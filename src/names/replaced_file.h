@@ -6,7 +6,7 @@
 
 namespace atsfs {
 
-// Afterwards the file's inode is unlinked if another file has its name.
-Task<Status> settle_name_of(HostSession& session, Directories& directories, FileId file);
+// Code::stale if another file has its name. It writes nothing.
+Task<Status> check_keeps_its_name(HostSession& session, Directories& directories, FileId file);
 
 }  // namespace atsfs

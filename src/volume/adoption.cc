@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
-#include "names/replaced_file.h"
 
 namespace atsfs {
 namespace {
@@ -138,9 +137,16 @@ Task<> Adoption::take_up_lease(FileId file, HeldFile& held_file, bool keep) {
   leased_.insert(file);
 }
 
-// Left to the tidier, a file that has been replaced would be freed while it is open.
+// A rename onto a file's name commits before that file's inode says that it has none. Left to the
+// tidier, the file would be freed while it is open.
 Task<Status> Adoption::finish_replacement(Image& image) {
-  CO_TRY(co_await settle_name_of(session_, directories_, image.id()));
+  CO_ASSIGN(const FileRecords before, co_await read_file(session_, image.id()));
+  if (before.inode.linked) {
+    CO_ASSIGN(const Named bearer,
+              co_await directories_.lookup(before.inode.parent, before.inode.name));
+    if (bearer.id == image.id()) co_return ok();
+    CO_TRY(co_await directories_.settle(before.inode.parent, before.inode.name));
+  }
   CO_ASSIGN(const FileRecords after, co_await read_file(session_, image.id()));
   image.lease_holder().set_linked(after.inode.linked);
   co_return ok();

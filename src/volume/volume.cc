@@ -46,7 +46,8 @@ struct Volume::Parts {
         adoption(context, images, locks, directories, options.inherited_files) {
     context.records_times = options.records_times;
     uses_the_settings_note = options.uses_the_settings_note;
-    context.settle_name = std::bind_front(settle_name_of, std::ref(session), std::ref(directories));
+    context.check_name =
+        std::bind_front(check_keeps_its_name, std::ref(session), std::ref(directories));
   }
 
   std::shared_ptr<Image> image_for(const Token& token);

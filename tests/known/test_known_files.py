@@ -164,26 +164,6 @@ def test_an_append_that_gets_enospc_does_not_land_after_a_crash(cast):
     expect((peer.mount / "log").read_bytes() == b"A", "a program that repeats its append has it twice")
 
 
-@known_issue("the lease of a file that is being replaced ends with the daemon, and its inode says so only later")
-def test_a_peer_cannot_begin_to_write_a_file_that_a_dead_daemon_has_replaced(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-    mover = cast.program(host.mount).do("os.mknod('disk'); os.mknod('new')")
-    user = cast.holder(peer.mount / "disk")
-    old, new = (lab.json("inspect", lab.url, "inode", path)["records"][0]["sector"] for path in ("/disk", "/new"))
-    commit = lab.san.fault("stall", host.name, op="compare_and_write", where="reply", existing=True, sectors=f"{new}+1")
-    mover.begin("os.rename('new', 'disk')")
-    lab.san.wait_until_held()
-    host.kill_daemon()
-    lab.san.clear(commit)
-    unlinking = lab.san.fault("stall", op="compare_and_write", sectors=f"{old}+1")
-    host.start()
-    written = outcome(user, "os.pwrite(f, b'lost', 0)", 30)
-    lab.san.clear(unlinking)
-    assert mover.answer() is None
-    expect(written in ("EBUSY", "ESTALE"), f"the write gave {written}")
-
-
 @known_issue("a request that sixteen daemons have not survived is taken to have killed them")
 def test_a_stalled_write_outlasts_seventeen_restarts(cast):
     lab = cast.lab(hosts=1)

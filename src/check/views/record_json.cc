@@ -84,27 +84,18 @@ struct Render {
             FIELD(shorter_grace), FIELD(is_retiming)};
   }
   static Json of(const Bulletin& record) {
-    return {FIELD(journal_tail),
-            FIELD(used_at_tail),
-            FIELD(used),
-            FIELD(held_blocks),
-            FIELD(pending_frees),
-            FIELD(tidying),
-            FIELD(hungry),
-            FIELD(wanted),
-            FIELD(overdue_beats),
-            FIELD(handed_off),
-            FIELD(has_counted_guests),
-            FIELD(stopped_on)};
+    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),
+            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted),
+            FIELD(overdue_beats), FIELD(handed_off)};
   }
   static Json of(const SlotRecord& record) {
-    return {FIELD(state),           FIELD(number),     FIELD(key),
-            FIELD(machine_id),      FIELD(joined),     FIELD(beat_at),
-            FIELD(beats),           FIELD(recoverer),  FIELD(drained),
-            FIELD(reason),          FIELD(sweep_due),  FIELD(name),
-            FIELD(bulletin),        FIELD(version),    FIELD(known_features),
-            FIELD(features_in_use), FIELD(mute),       FIELD(is_joining),
-            FIELD(paths),           FIELD(cost_a_host)};
+    return {FIELD(state),           FIELD(number),    FIELD(key),
+            FIELD(machine_id),      FIELD(joined),    FIELD(beat_at),
+            FIELD(beats),           FIELD(recoverer), FIELD(drained),
+            FIELD(reason),          FIELD(sweep_due), FIELD(name),
+            FIELD(bulletin),        FIELD(version),   FIELD(known_features),
+            FIELD(features_in_use), FIELD(mute),      FIELD(is_joining),
+            FIELD(padding),         FIELD(paths),     FIELD(cost_a_host)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),

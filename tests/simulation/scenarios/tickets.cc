@@ -283,6 +283,43 @@ SCENARIO(a_name_keeps_a_third_host_out_through_any_restarts) {
   fleet.end();
 }
 
+// Until then the lease does not say which host that slot was.
+SCENARIO(a_name_of_an_open_file_outlasts_any_restarts_before_the_upgrade) {
+  Fleet fleet(seed, false);
+  Qemu &source = fleet.boot(0, Locking::on), &target = fleet.start_target(1, source);
+  for (int restart = 0; restart < 5; ++restart) fleet.restart_daemon(1);
+  fleet.switch_over(source, target);
+  fleet.require_refused(fleet.start(2, Locking::on, Credential::needless()));
+  fleet.require_runs(target);
+  fleet.end();
+}
+
+SCENARIO(a_file_that_a_dead_daemon_has_replaced_is_not_written) {
+  Fleet fleet(seed);
+  const Geometry& geometry = fleet.cluster.geometry();
+  OpenedFile other = fleet.must(fleet.cluster.volume(0).create(root_directory, "other", {}));
+  const FileId replaced = fleet.image, replacement = other.handle->id();
+  fleet.close(std::move(other.handle));
+  std::unique_ptr<Handle> writer = fleet.open_as_a_tool(1);
+  bool has_committed = false;
+  fleet.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    const bool unlinks = command.operation == san::Operation::compare_and_write &&
+                         command.ranges.front().first == geometry.inode(replaced.index).value;
+    has_committed |= unlinks;
+    return unlinks ? fleet.faults.hold(life, command.id, san::Effect::hold_in_fabric, 1s)
+                   : san::Treatment{};
+  };
+  fleet.begin(fleet.cluster.volume(0).rename(root_directory, "other", root_directory, "image",
+                                             RenameMode::replace));
+  fleet.wait_until([&] { return has_committed; }, "the rename commits");
+  fleet.restart_daemon(0);
+  require(!fleet.cluster.run(writer->truncate(0)), "P10", "a file with no name was changed");
+  fleet.cluster.intercept = nullptr;
+  fleet.close(std::move(writer));
+  fleet.image = replacement;
+  fleet.end();
+}
+
 SCENARIO(a_running_guests_disk_is_not_removed_on_its_own_host) {
   Fleet fleet(seed);
   Qemu& guest = fleet.boot(0, Locking::on);
