@@ -11,8 +11,8 @@ file had it twice.
 If the record has landed by then, the write succeeds. The kernel must never hear of a size that falls again, or it would place the next append behind a gap, so `Content::size` shows a write's size only once
 its record is written. Before the bytes beyond the end are zeroed, the second record is durable and peers' views are outdated, as after a truncate.
 
-Still open: the two records are in two pages, and the array can take the first alone. A peer then sees the append until the second lands, and a crash keeps it. That first page cannot be
-changed, since one of its copies may have landed, and the second cannot be awaited (below). Nor is anything taken back if the journal has no room, or once a truncate or an fallocate has set a size.
+The refused page is [sent again only after the second has landed](refused-truncate-cuts-the-file.md). Still open: the array can take one copy of the first page, and nothing
+after it. A peer then sees the append until there is room, and a crash keeps it. Nor is anything taken back if the journal has no room.
 
 An earlier fix had such a write made again in its place until it and the size were durable. That lost fsynced data and could hang a directory (below), which is worse, so it
 was undone. To wait for the record alone would lose nothing, but hang in the same way. To answer with success would break the rule that an answered change is durable, on which

@@ -243,13 +243,16 @@ const Content::Growth* Content::first_unwritten_growth() const {
 
 // Whatever else has written there has waited for the same record, and been refused too.
 void Content::take_back_unwritten_growth() {
-  const uint64_t end = size();
-  for (Growth& growth : growths_)
-    growth.is_taken_back |= !context_.journal.is_written(growth.record);
-  if (end == root().size) return;
-  failed_end_ = std::max(failed_end_, root().size);
-  may_be_viewed_longer_ = true;
-  map_->commit({.change = Change::resize, .value = end});
+  if (const uint64_t end = size(); end != root().size) {
+    failed_end_ = std::max(failed_end_, root().size);
+    may_be_viewed_longer_ = true;
+    map_->commit({.change = Change::resize, .value = end});
+  }
+  for (Growth& growth : growths_) {
+    if (growth.is_taken_back || context_.journal.is_written(growth.record)) continue;
+    growth.is_taken_back = true;
+    context_.journal.hold_back(growth.record, map_->last_record());
+  }
 }
 
 Task<Status> Content::write_pieces(uint64_t offset, Buffers from, Starved& starved) {

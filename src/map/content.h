@@ -90,7 +90,7 @@ class Content {
   using Attempt = std::function<Task<Status>()>;
   enum class Need { write, reservation };
   enum class Locking { by_page, by_caller };
-  // A write's new size, from its record until its answer.
+  // A write's or a truncate's new size, from its record until its answer.
   struct Growth {
     Sequence record;
     uint64_t size_without;
@@ -128,6 +128,7 @@ class Content {
 
   Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
   Task<Status> extend(uint64_t end);
+  Task<Status> record_size(uint64_t size);
   Task<Status> zero_in_place(uint64_t begin, uint64_t end, Locking locking = Locking::by_page);
   Task<Status> zero_part_of_block(uint64_t begin, uint64_t end);
   Task<Status> discard(LogicalBlock first, LogicalBlock end, Locking locking);

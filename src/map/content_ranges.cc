@@ -49,26 +49,45 @@ Task<Status> Content::extend(uint64_t end) {
   co_return ok();
 }
 
+// In a step, with the whole file locked. Code::no_space leaves the size as it was.
+Task<Status> Content::record_size(uint64_t size) {
+  const uint64_t before = root().size;
+  if (size == before) co_return co_await map_->written();
+  map_->commit({.change = Change::resize, .value = size});
+  const auto resize = growths_.insert(growths_.end(), {map_->last_record(), before});
+  Status recorded = co_await map_->written();
+  // Without room for the record that would take it back, only waiting gives a true answer.
+  while (failed_with(recorded, Code::no_space) && !context_.journal.has_room())
+    recorded = co_await map_->written();
+  if (failed_with(recorded, Code::no_space) && guard("refused_truncate_is_taken_back"))
+    take_back_unwritten_growth();
+  growths_.erase(resize);
+  co_return recorded;
+}
+
 Task<Status> Content::truncate(uint64_t size) {
   CO_TRY(check_range(size, 0));
   CO_TRY(co_await scrub_before_growing(size));
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
   CO_TRY(check_extension(size));
+  // A refused append that has yet to be taken back would land with our record.
+  if (first_unwritten_growth()) CO_TRY(co_await map_->written());
   CO_TRY(co_await map_->prepare_step());
   note_write(session_.runtime().wall_time());
-  for (Growth& growth : growths_) growth.size_without = size;  // it is too late to take them back
   const bool grows = size > root().size;
-  if (size != root().size) map_->commit({.change = Change::resize, .value = size});
-  if (grows || root().mapped_end <= block_at(size)) co_return co_await map_->written();
+  Status status = co_await record_size(size);
+  if (grows || root().mapped_end <= block_at(size) || size != root().size) co_return status;
 
   keeps_reservation_ = false;
   may_be_viewed_longer_ = guard("truncate_outdates_views");
-  Status status = co_await clear_beyond_end();
+  const bool is_cut = status.has_value();
+  if (is_cut) status = co_await clear_beyond_end();
   if (!status) {
     scrub_due_ = true;
     touched_ = false;
   }
-  co_return status;
+  // The file has its new size for good. The next change clears what the array had no room to.
+  co_return is_cut && failed_with(status, Code::no_space) ? ok() : status;
 }
 
 Task<Status> Content::scrub_before_growing(uint64_t end) {

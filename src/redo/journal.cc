@@ -75,13 +75,29 @@ Task<Status> Journal::flush(Lane lane) {
   co_return co_await session_.barrier(lane);
 }
 
-uint32_t Journal::batches_allowed() const {
-  return is_under_pressure() ? max_batches_under_pressure : max_batches_in_flight;
+void Journal::hold_back(Sequence refused, Sequence undoing) {
+  ATSFS_ASSERT(written_end_ < refused && refused <= undoing && undoing <= end());
+  if (guard("refused_record_follows_its_undoing"))
+    unwritten_[refused - written_end_ - 1].held_until = undoing;
+}
+
+bool Journal::is_held_back(Sequence first, uint32_t count) const {
+  auto page = [&](Sequence sequence) -> auto& { return unwritten_[sequence - written_end_]; };
+  Sequence next = first, until;
+  for (; next < first + count; ++next) until = std::max(until, page(next).held_until);
+  while (next < until && page(next).done) ++next;
+  return next < until;
+}
+
+bool Journal::may_send_a_batch() const {
+  const bool all_wait_for_it = copies_held_back_ > 0 && copies_held_back_ == copies_in_flight_;
+  const uint32_t allowed = is_under_pressure() ? max_batches_under_pressure : max_batches_in_flight;
+  return batches_in_flight_ < allowed || all_wait_for_it;
 }
 
 Task<> Journal::send_batches() {
   while (co_await session_.wait(sendable_)) {
-    while (sent_end_ < end() && batches_in_flight_ < batches_allowed()) {
+    while (sent_end_ < end() && may_send_a_batch()) {
       const uint32_t count = session_.geometry().journal_run(
           sent_end_, std::min<uint64_t>(end() - sent_end_, max_batch_pages));
       Sequence first = std::exchange(sent_end_, sent_end_ + count);
@@ -104,11 +120,11 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
            std::span(bytes).subspan(index * page_bytes, page_bytes));
   }
 
-  ATSFS_ASSERT(batches_in_flight_ < max_batches_in_flight);
+  ATSFS_ASSERT(may_send_a_batch());
   ++batches_in_flight_;
   ++writes_;
   TaskGroup copies(session_.runtime());
-  for (int copy : {0, 1}) copies.spawn(write_copy(geometry.journal(self.slot, first, copy), bytes));
+  for (int copy : {0, 1}) copies.spawn(write_copy(first, copy, bytes));
   if (!co_await copies.join()) co_return;  // fenced
   --batches_in_flight_;
 
@@ -125,12 +141,24 @@ Task<> Journal::write_batch(Sequence first, uint32_t count) {
   if (sent_end_ < end()) sendable_.notify_all();
 }
 
-Task<Status> Journal::write_copy(Sector first, const Bytes& bytes) {
+Task<Status> Journal::write_copy(Sequence first, int copy, const Bytes& bytes) {
+  const Sector address = session_.geometry().journal(session_.self().slot, first, copy);
   Backoff backoff(session_, 10ms, 1s);
+  ++copies_in_flight_;
   for (int attempt = 1;; ++attempt) {
+    while (is_held_back(first, bytes.size() / page_bytes)) {
+      ++copies_held_back_;
+      sendable_.notify_all();
+      CO_TRY(co_await session_.wait(progress_));
+      --copies_held_back_;
+    }
     const Attempt begun = ++last_attempt_;
-    Status status = co_await session_.write(first, bytes, Lane::metadata);
-    if (status) co_return ok();
+    Status status = co_await session_.write(address, bytes, Lane::metadata);
+    if (status) {
+      --copies_in_flight_;
+      if (copies_held_back_ > 0) sendable_.notify_all();
+      co_return ok();
+    }
     reached("journal_write_failed");
     // A thin array that is full will take the write once it is given room. Guests can pause for
     // that.

@@ -32,6 +32,9 @@ class Journal {
   bool has_room() const;
   // Returns the sequence to wait for. Records appended together share a write.
   Sequence append(const JournalRecord& record);
+  // The unwritten record `refused` is undone by the later record `undoing`. Its page is not sent
+  // again until all up to that one have landed, so that no reader finds it alone.
+  void hold_back(Sequence refused, Sequence undoing);
 
   bool is_written(Sequence end) const { return end <= written_end_; }
   // Whether a replay could still meet a record before `end`.
@@ -61,6 +64,7 @@ class Journal {
   struct Unwritten {
     JournalPage page;
     bool done = false;
+    Sequence held_until;  // see hold_back()
   };
 
   using Attempt = Number<struct JournalAttemptTag, uint64_t>;
@@ -72,10 +76,11 @@ class Journal {
   bool is_refused_since(Attempt arrival) const;
   Sequence end() const { return written_end_ + unwritten_.size(); }
   bool is_under_pressure() const;
-  uint32_t batches_allowed() const;
+  bool may_send_a_batch() const;
+  bool is_held_back(Sequence first, uint32_t count) const;
   Task<> send_batches();
   Task<> write_batch(Sequence first, uint32_t count);
-  Task<Status> write_copy(Sector first, const Bytes& bytes);
+  Task<Status> write_copy(Sequence first, int copy, const Bytes& bytes);
 
   HostSession& session_;
   Heartbeat& heartbeat_;
@@ -85,6 +90,7 @@ class Journal {
   bool last_is_open_ = false, checkpoint_wanted_ = false;
   std::optional<Duration> checkpoint_failed_at_;  // in healthy time, unless one has worked since
   uint32_t batches_in_flight_ = 0;
+  uint32_t copies_in_flight_ = 0, copies_held_back_ = 0;  // the second are among the first
   Attempt last_attempt_;
   std::optional<Refusal> refusal_;
   uint64_t writes_ = 0;

@@ -154,25 +154,14 @@ def test_an_asynchronous_append_that_fails_leaves_no_zeros(cast):
         expect(0 not in log.read_bytes(), "its second MiB is in the file, behind zeros")
 
 
-@known_issue("the record that takes a size back is in a later page than the one that was refused")
+@known_issue("the array has taken one copy of the record, and takes nothing that could undo it")
 def test_an_append_that_gets_enospc_does_not_land_after_a_crash(cast):
     lab = cast.lab()
     host, peer = lab.hosts
     writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
     table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
-    full = lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}")
+    lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}", skip=1)
     assert outcome(writer, "os.write(f, b'B')", seconds=60) == "ENOSPC"
-
-    def writes(status):
-        return {event["ranges"][0][0] for event in lab.san.audit()
-                if event.get("op") == "write" and event["status"] == status}
-
-    refused = writes("no_space")
-    first_copies = {page for page in refused if page - 8 not in refused}
-    for page in first_copies:
-        lab.san.fault("no-space", host=host.name, op="write", sectors=f"{page + 8}+8")
-    lab.san.clear(full)
-    wait_until(lambda: first_copies <= writes("good"), "the first record to land", 60)
     host.kill()
     lab.atsfs("evict", peer.mount, host.name)
     expect((peer.mount / "log").read_bytes() == b"A", "a program that repeats its append has it twice")

@@ -57,6 +57,36 @@ SCENARIO(a_thin_array_gets_its_space_back) {
   }
 }
 
+void refuse_journals(Stage& stage, Duration full_for) {
+  const Geometry& geometry = stage.cluster.geometry();
+  const san::SectorRange journals{geometry.journal_area.value,
+                                  geometry.region_table - geometry.journal_area};
+  stage.faults.fail_commands({san::Effect::no_space, {.sectors = journals}, full_for});
+}
+
+// A peer finds the size in the journal, and so sees what a crash at that moment would leave.
+SCENARIO(a_refused_truncate_cuts_nothing) {
+  for (uint64_t size : {uint64_t(0), block_bytes + 100, 9 * block_bytes}) {
+    Stage stage(small_cluster(seed, 2));
+    CheckedFile& image = stage.create(0, "image");
+    stage.populate(image, 0, 3);
+    stage.cluster.run_for(stage.window());
+    const uint64_t before = image.handle().size();
+    refuse_journals(stage, 300ms);
+    require(failed_with(stage.cluster.run(image.handle().truncate(size)), Code::no_space),
+            "progress", "the fault missed the truncate");
+    for (Duration waited{}; waited < 1500ms; waited += 1ms) {
+      for (size_t host : {0, 1}) {
+        const uint64_t seen = stage.must(stage.life(host).volume().attributes(image.id())).size;
+        require(seen == before, "P1", "host {} sees {} bytes of {}", host, seen, before);
+      }
+      stage.cluster.run_for(1ms);
+    }
+    stage.must(image.verify());
+    stage.finish();
+  }
+}
+
 // The journal tries a refused write again at longer and longer intervals, up to a second.
 SCENARIO(an_array_with_room_again_refuses_nothing) {
   for (Duration full_for : {100ms, 700ms, 2500ms}) {
@@ -65,10 +95,7 @@ SCENARIO(an_array_with_room_again_refuses_nothing) {
     Stage stage(options);
     CheckedFile &image = stage.create(0, "image"), &other = stage.create(0, "other");
     stage.populate(image, 0, 1);
-    const Geometry& geometry = stage.cluster.geometry();
-    const san::SectorRange journals{geometry.journal_area.value,
-                                    geometry.region_table - geometry.journal_area};
-    stage.faults.fail_commands({san::Effect::no_space, {.sectors = journals}, full_for});
+    refuse_journals(stage, full_for);
     const Duration room_at = stage.cluster.world().elapsed() + full_for;
     require(failed_with(stage.cluster.run(image.write(block_bytes, page_bytes)), Code::no_space),
             "P7", "a full array did not give ENOSPC");
