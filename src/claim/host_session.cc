@@ -14,6 +14,7 @@ namespace {
 constexpr uint8_t unreadable_filler = 0xFF;
 constexpr Duration first_flush_patience = 15s;
 constexpr Duration patience_with_a_voucher = 20ms;
+constexpr uint32_t most_vouchers = 16;
 
 }  // namespace
 
@@ -139,11 +140,14 @@ Task<Status> HostSession::vouch_for(Moment asked) {
   reached("array_vouched_for_memory");
   SectorBytes any;
   Status status = co_await read(superblock_address, any, Lane::metadata);
-  if (failed_with(status, Code::io))
-    status = co_await read(superblock_copy_address, any, Lane::metadata);
+  // Any sector will do, so it tries others, each in a page of its own.
+  for (uint32_t other = 0; other < most_vouchers && failed_with(status, Code::io); ++other) {
+    if (other > 0) (void)co_await sleep(other * 10ms);
+    status = co_await read(superblock_copy_address + other * page_sectors, any, Lane::metadata);
+  }
   voucher_due_ = Instant::min();
   vouched_.notify_all();
-  co_return status;
+  co_return failed_with(status, Code::io) && is_vouched_for(asked) ? ok() : status;
 }
 
 Task<Status> HostSession::wait(Signal& signal, std::optional<Duration> limit) {

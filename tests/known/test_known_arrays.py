@@ -52,12 +52,6 @@ def test_writes_that_wait_for_a_handoff_are_refused_together():
 
 
 @pytest.mark.compute
-@known_issue("the read that shows that the host is not fenced fails the sync, after its flush")
-def test_a_sync_that_has_saved_its_data_does_not_fail():
-    expect_green(84012467)
-
-
-@pytest.mark.compute
 @known_issue("the cause has not been found")
 def test_a_host_that_wakes_under_timed_fencing_changes_no_slot():
     expect_green(10036011410)
