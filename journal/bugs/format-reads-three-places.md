@@ -1,14 +1,14 @@
 # `format` takes a LUN for blank if three places are
 
-I9 is broken. Open. Found by a tester of the operator's tools, who compared the documents with the programs.
+I9 was broken. Fixed for thin arrays. Found by a tester of the operator's tools, who compared the documents with the programs.
 
 **How it showed.** Data that lies only in the fifth MiB does not keep `format` off.
 
 **Cause.** It reads the first and the last MiB, and the window that the checks use.
 
-**Fix.** None was tried. Only reading all of it tells a blank LUN from one with a single sector of data, and 200 TiB take
-over two days at 1 GiB/s. Asking a thin array what is mapped would cover some LUNs.
+**Fix.** It asks a thin array what is mapped, and reads the first 64 MiB of that. Beyond those, and on any other LUN beyond the first 65 MiB,
+it reads 64 KiB at 256 even steps. Only reading all of it tells a blank thick LUN from one with a single sector of data, and 200 TiB take over two days at 1 GiB/s.
 
-**Test.** `test_format_refuses_a_lun_with_data_anywhere`, which is expected to fail.
+**Test.** `test_format_refuses_a_lun_with_data_anywhere`.
 
-**Attacks.** None: there is no fix to attack.
+**Cost.** A few commands on a blank thin LUN, and 80 MiB of reads on a thick one.

@@ -11,6 +11,7 @@
 #include "volume/attach.h"
 #include "volume/format_mark.h"
 #include "volume/plan.h"
+#include "volume/stray_data.h"
 
 namespace atsfs {
 namespace {
@@ -392,7 +393,8 @@ Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, Format
     group.spawn(refuse_a_record(device, other.region_table));
   }
   CO_TRY(co_await group.join());
-  co_return co_await refuse_any_tables(runtime, device);
+  CO_TRY(co_await refuse_any_tables(runtime, device));
+  co_return co_await refuse_stray_data(device);
 }
 
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options) {

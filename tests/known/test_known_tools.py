@@ -6,16 +6,8 @@ import subprocess
 from check.test_restored_superblock import stranger_on
 from known_issues import expect, known_issue
 from lab_host import Host
-from mounted import NOBODY, MiB, run
+from mounted import NOBODY
 from processes import program, wait_until
-from san import San
-
-
-@known_issue("only three places of the LUN are read")
-def test_format_refuses_a_lun_with_data_anywhere(tmp_path):
-    with San(tmp_path, size="1G") as san:
-        run("qemu-io", "-f", "raw", "-c", f"write {4 * MiB} {MiB}", san.url)
-        expect(subprocess.run([program("atsfs"), "format", san.url]).returncode != 0, "the data is gone")
 
 
 @known_issue("only a daemon that has been mounted goes by the copy")
