@@ -64,17 +64,6 @@ std::optional<MountRow> parse_row(const std::string& line) {
   return row;
 }
 
-// Unlike fs::canonical, realpath does not stat the last directory, so it asks no daemon anything.
-Result<fs::path> resolve(const fs::path& path) {
-  std::string text = path;
-  while (text.size() > 1 && text.ends_with('/')) text.pop_back();
-  char resolved[PATH_MAX];
-  if (!realpath(text.c_str(), resolved)) {
-    return fail_with_errno(Code::not_found, "{}", text);
-  }
-  return resolved;
-}
-
 std::vector<MountRow> read_table() {
   std::vector<MountRow> rows;
   std::ifstream table("/proc/self/mountinfo");
@@ -115,6 +104,16 @@ bool is_served(const MountEntry& mount) {
 }
 
 }  // namespace
+
+Result<fs::path> resolve(const fs::path& path) {
+  std::string text = path;
+  while (text.size() > 1 && text.ends_with('/')) text.pop_back();
+  char resolved[PATH_MAX];
+  if (!realpath(text.c_str(), resolved)) {
+    return fail_with_errno(Code::not_found, "{}", text);
+  }
+  return resolved;
+}
 
 MountRow mount_holding(const fs::path& path) { return row_holding(read_table(), path); }
 

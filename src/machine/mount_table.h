@@ -38,6 +38,9 @@ struct MountRow {
   Kind kind = Kind::other;
 };
 
+// Unlike std::filesystem::canonical, this does not stat the last directory, so it asks no daemon
+// anything about a mountpoint.
+Result<std::filesystem::path> resolve(const std::filesystem::path& path);
 // The innermost and, among equals, the latest. It does not touch `path`, so follows no link.
 MountRow mount_holding(const std::filesystem::path& path);
 // The atsfs mount that holds `path`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "check/views/disk_size.h"
 #include "layout/region.h"
 
 namespace atsfs::check {
@@ -115,9 +116,15 @@ void count_files(const std::vector<FileView>& files, VolumeStatus& status) {
       status.blocks_being_freed += file.live_blocks + file.map_blocks;
     } else {
       ++(file.kind == FileKind::directory ? status.directories : status.files);
-      status.provisioned_bytes += file.size;
     }
   }
+}
+
+Task<Status> add_disk_size(const Reader& reader, const FileView& file, uint64_t& sum) {
+  if (file.path.empty()) co_return ok();
+  CO_ASSIGN(const uint64_t bytes, co_await disk_size_of(reader, file));
+  sum += bytes;
+  co_return ok();
 }
 
 Task<Result<uint64_t>> estimate_zeroed_blocks(const Reader& reader) {
@@ -146,6 +153,10 @@ Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
   VolumeStatus status;
   CO_ASSIGN(const auto files, co_await survey_files(reader));
   count_files(files, status);
+  const IndexedWork add_disk = [&](uint64_t position) {
+    return add_disk_size(reader, files[position], status.provisioned_bytes);
+  };
+  CO_TRY(co_await for_each_index(reader.runtime(), files.size(), add_disk));
   CO_ASSIGN(status.hosts, co_await survey_hosts(reader));
   CO_ASSIGN(status.zeroed_blocks, co_await estimate_zeroed_blocks(reader));
   // Hosts report their use with their next heartbeat, so the files may already show more.

@@ -140,6 +140,7 @@ Task<Status> add_map(const Reader& reader, bool has_root, Records records, FileV
   if (!lost.empty()) suspects[&file] = lost;
   file.is_damaged |= root.mirror == Mirror::lost;
   file.size = root.page.size;
+  if (root.page.entries[0].is_live()) file.first_block = root.page.entries[0].block();
   file.live_blocks = root.page.live_blocks;
   file.discarded_blocks = root.page.discarded_blocks;
   file.map_blocks = root.page.map_block_count();

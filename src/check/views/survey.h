@@ -39,6 +39,7 @@ struct FileView {
   Ownership ownership;
   uint64_t size = 0;
   uint64_t live_blocks = 0, discarded_blocks = 0, map_blocks = 0;
+  Block first_block;              // none if the file begins with a hole
   std::string writer, successor;  // host names, or empty
   std::vector<std::string> readers;
   bool is_damaged = false;

@@ -1,5 +1,6 @@
 #include "check/views/survey.h"
 #include "cli/report.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {
@@ -48,11 +49,36 @@ std::vector<std::string> to_row(const FileView& file) {
           file.path + note_of_caps(file.caps)};
 }
 
-Task<Result<int>> list_files(const Options& options, const check::Reader& reader) {
+// The file or directory that the argument names, by its path within the volume.
+Result<std::string> scope_of(const std::string& target) {
+  if (is_device_url(target)) return "/";
+  ASSIGN(const MountEntry mount, find_mount(target));
+  ASSIGN(const std::filesystem::path path, resolve(target));
+  if (path == mount.mountpoint) return "/";
+  return "/" + path.lexically_relative(mount.mountpoint).string();
+}
+
+bool is_within(const FileView& file, const std::string& scope) {
+  return scope == "/" || file.path == scope || file.path.starts_with(scope + "/");
+}
+
+// A mistyped name must not look like a host that holds nothing, and may be switched off.
+Task<Status> require_known_host(const check::Reader& reader, const std::string& host) {
+  CO_ASSIGN(const auto registry, co_await check::Registry::read(reader));
+  auto has_the_name = [&](const auto& slot) { return slot && slot->record.name == host; };
+  if (std::ranges::any_of(registry.slots, has_the_name)) co_return ok();
+  co_return fail(Code::not_found, "the volume knows no host '{}'; 'atsfs hosts' lists them",
+                 printable(host));
+}
+
+Task<Result<int>> list_files(const Options& options, const std::string& scope,
+                             const check::Reader& reader) {
+  if (!options.holder.empty()) CO_TRY(co_await require_known_host(reader, options.holder));
   CO_ASSIGN(auto files, co_await check::survey_files(reader));
   if (std::ranges::any_of(files, &FileView::is_damaged)) {  // one bad read is not damage
     CO_ASSIGN(files, co_await check::survey_files(reader));
   }
+  std::erase_if(files, [&](const FileView& file) { return !is_within(file, scope); });
   CO_TRY(co_await check::survey_caps(reader, files));
   OrderedJson list = OrderedJson::array();
   Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
@@ -70,13 +96,21 @@ Task<Result<int>> list_files(const Options& options, const check::Reader& reader
   co_return std::ranges::any_of(files, &FileView::is_damaged) ? 1 : 0;
 }
 
+Result<int> run(const Options& options) {
+  ASSIGN(const std::string scope, scope_of(options.target));
+  return report_on(options.target, std::bind_front(list_files, options, scope));
+}
+
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_report_options(app, *options);
+  app.get_option("VOLUME")->description(
+      "The LUN's URL, or where it is mounted, or a directory or file there");
   app.add_option("--holder", options->holder, "Only the files that this host holds")
       ->type_name("HOST");
-  add_examples(app, {"atsfs ls /mnt/vms", "atsfs ls /mnt/vms --holder kvm17 --json"});
-  return [options] { return report_on(options->target, std::bind_front(list_files, *options)); };
+  add_examples(app, {"atsfs ls /mnt/vms", "atsfs ls /mnt/vms/templates",
+                     "atsfs ls /mnt/vms --holder kvm17 --json"});
+  return [options] { return run(*options); };
 }
 
 const Command command("ls", "List every file with its size, its space and its holder", define);
