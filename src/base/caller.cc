@@ -30,10 +30,10 @@ const Privileges& Caller::privileges() const {
   return *privileges_;
 }
 
-std::optional<bool> Caller::is_in(uint32_t group) const {
-  if (group == group_) return true;
-  if (!privileges().groups) return std::nullopt;
-  return std::ranges::count(*privileges().groups, group) > 0;
+bool Caller::passes_for(bool a_member, uint32_t group) const {
+  if (group == group_) return a_member;
+  if (!privileges().groups) return !privileges().is_hidden;
+  return (std::ranges::count(*privileges().groups, group) > 0) == a_member;
 }
 
 bool Caller::has(int capability, const Ownership& file) const {
@@ -52,13 +52,17 @@ Status Caller::check_access(const Ownership& file, FileKind kind, uint32_t right
   const bool owner_may = allows(6), group_may = allows(3), others_may = allows(0);
   if (user_ == file.user) {
     if (owner_may) return ok();
-  } else if (group_may == others_may ? others_may
-                                     : is_in(file.group).value_or(group_may) == group_may) {
+  } else if (group_may == others_may ? others_may : passes_for(group_may, file.group)) {
     return ok();
   }
   const bool only_looks =
       kind == FileKind::directory ? !(rights & right_to_write) : rights == right_to_read;
   if (has(CAP_DAC_OVERRIDE, file) || (only_looks && has(CAP_DAC_READ_SEARCH, file))) return ok();
+  if (privileges().is_hidden) {
+    return fail(Code::denied,
+                "the daemon cannot see this caller's groups or capabilities; run it in the host's "
+                "PID namespace");
+  }
   return fail(Code::denied, "its mode does not allow that");
 }
 
@@ -68,7 +72,7 @@ Status Caller::check_change(const Ownership& file, FileKind kind,
   if (changes.user || changes.group) {
     const uint32_t group = changes.group.value_or(file.group);
     const bool stays_its_own = user_ == file.user && changes.user.value_or(user_) == user_ &&
-                               (group == file.group || is_in(group).value_or(true));
+                               (group == file.group || passes_for(true, group));
     if (!stays_its_own && !has(CAP_CHOWN, file)) return fail(not_the_owner());
   }
   const bool changes_times = changes.accessed || changes.modified;

@@ -25,6 +25,7 @@ struct Privileges {
   // Nothing if they cannot be found out. The kernel's verdict then stands if any group could be
   // right.
   std::optional<std::vector<uint32_t>> groups;
+  bool is_hidden = false;  // in another PID namespace: then no unknown group counts
   uint64_t capabilities = 0;
   // Of its user namespace. Capabilities count only for the files of these.
   std::vector<Ids> mapped_users, mapped_groups;
@@ -47,7 +48,8 @@ class Caller {
 
  private:
   const Privileges& privileges() const;
-  std::optional<bool> is_in(uint32_t group) const;
+  // Whether it may be taken for a member of the group, or for no member.
+  bool passes_for(bool a_member, uint32_t group) const;
   bool has(int capability, const Ownership& file) const;
   Status check_owns(const Ownership& file) const;
 

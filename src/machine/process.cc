@@ -109,6 +109,7 @@ Process process_of(pid_t thread) {
 }
 
 Privileges privileges_of(pid_t thread, uid_t user) {
+  if (thread == 0) return {.is_hidden = true};
   Privileges found{.groups = std::vector<uint32_t>()};
   std::optional<uid_t> acts_as;
   std::ifstream status(fmt::format("/proc/{}/status", thread));

@@ -8,7 +8,6 @@ import pytest
 from test_against_ext4 import ext4  # noqa: F401
 from test_restart import new_lab, start_program  # noqa: F401
 
-from known_issues import expect, known_issue
 from mounted import NOBODY
 from processes import wait_until
 
@@ -177,20 +176,15 @@ def hidden_from_the_daemon(new_lab):
         daemon.wait()
 
 
-def test_the_groups_of_a_hidden_caller_count(hidden_from_the_daemon, start_program):
+def test_a_hidden_caller_has_only_the_rights_that_its_request_shows(hidden_from_the_daemon, start_program):
+    """The kernel's verdict on its other groups may rest on an old mode, so they do not count."""
     host, image = hidden_from_the_daemon
+    image.parent.chmod(0o755)
     caller = start_program(host).do(BECOME_NOBODY).do("keep_only(0)")
-    assert caller.ask("open('d/image', 'r+').close()") is None
-    os.chown(image, 0, TENANT)
-    assert caller.ask("open('d/image', 'r+').close()") == "EACCES"
-
-
-@known_issue("the daemon cannot find out the capabilities of a caller that it cannot see")
-def test_the_capabilities_of_a_hidden_caller_count(hidden_from_the_daemon, start_program):
-    host, image = hidden_from_the_daemon
-    image.chmod(0o600)
-    caller = start_program(host).do(BECOME_NOBODY).do(f"keep_only({1 << CAPABILITIES['dac_override']})")
-    expect(caller.ask("open('d/image').close()") is None, "EACCES")
+    for user, group, answer in (0, STAFF, "EACCES"), (0, TENANT, "EACCES"), (0, NOBODY, None), (NOBODY, TENANT, None):
+        os.chown(image, user, group)
+        assert caller.ask("open('d/image', 'r+').close()") == answer
+    assert start_program(host).ask("open('d/image', 'r+').close()") is None
 
 
 def test_the_groups_count_when_a_program_of_roots_asks_for_its_real_user(new_lab, start_program):
