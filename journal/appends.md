@@ -90,7 +90,7 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 - A guest that we do not know for one can get `EBUSY` past the end of an image that *shrank* between the target's start and the switchover.
 - QEMU's seek is believed. The kernel drops our answer to it if, say, an asynchronous read ends meanwhile, and does not tell us.
   To go on doubting the old size would refuse a qcow2 image that shrank during its migration and grows again. To doubt a seek in a crowd would refuse a guest that arrives on a busy host.
-- An append that was overtaken by its own thread's plain write of the very same bytes, at the offset where it was placed, is taken for that write's repetition.
+- An append that was overtaken by its own thread's plain write of the very same bytes, at the offset where it was placed, was taken for that write's repetition. [No longer](bugs/append-passes-for-a-repetition.md).
 
 ## Durability
 

@@ -12,6 +12,7 @@ constexpr size_t max_interrupted = 256;
 constexpr uint32_t any_thread = 0;
 constexpr uint64_t guests_sector_bytes = 512;
 constexpr Duration patience_with_a_root = 10s, patience_at_a_lock = 10s;
+constexpr Duration patience_with_a_crowd = 10s, pause_in_a_crowd = 10ms;
 constexpr int most_lowerings = 3;
 // The kernel cuts a write into pieces of so many pages, and a vector may use one byte of each.
 const uint64_t least_piece_bytes = max_request_bytes / getpagesize();
@@ -104,8 +105,8 @@ Change write_of(uint64_t offset, Buffers from) {
 }
 
 // Whether this is the repetition of a change that was interrupted. The offset alone would not show
-// that, for a plain write can overtake an append at the same place (kernel_window.h). Nor
-// would its bytes if they are the same, so in a crowd it must also come from the same thread.
+// that, for a plain write can overtake an append at the same place (kernel_window.h). A
+// truncate has no bytes to compare, so in a crowd it must come from the same thread.
 bool has_come_back(Node& node, Change change, uint32_t thread) {
   auto earlier = node.interrupted.extract(change);
   change.thread = thread;
@@ -120,9 +121,27 @@ bool follows_every_append(Request request, const Opening& opening) {
          request.connection.window.came_in_turn(request.header.unique);
 }
 
+std::unexpected<Error> end_has_moved() {
+  return fail(Code::interrupted, "the end of this file has moved; make the call again");
+}
+
+// For a write that may have overtaken an append of the same bytes. That append would pass for its
+// repetition, so the write is not remembered until it comes in turn.
+Task<Status> put_off(Filesystem& filesystem, Node& node) {
+  const Instant now = filesystem.host.loop().now();
+  node.put_off_since = node.put_off_since.value_or(now);
+  if (now - *node.put_off_since > patience_with_a_crowd) {
+    node.put_off_since.reset();
+    co_return fail(Code::superseded, "this file has grown since it was opened; open it again");
+  }
+  co_await filesystem.host.loop().sleep(pause_in_a_crowd);
+  co_return end_has_moved();
+}
+
 Task<Status> refuse(Request request, Opening& opening, Change change) {
   Filesystem& filesystem = request.filesystem;
-  if (!follows_every_append(request, opening)) change.thread = request.header.pid;
+  const bool is_in_turn = follows_every_append(request, opening);
+  if (!is_in_turn) change.thread = request.header.pid;
   Node& node = filesystem.nodes.at(opening.node());
   uint64_t size = opening.handle->size();
   if (node.has_shrunk()) {
@@ -139,6 +158,8 @@ Task<Status> refuse(Request request, Opening& opening, Change change) {
     --opening.file.awaited_notices;
     if (!is_told) co_return fail(Code::fenced, "this file is being unmounted or unexported");
   }
+  if (!is_in_turn && change.digest != 0) co_return co_await put_off(filesystem, node);
+  node.put_off_since.reset();
   if (node.interrupted.size() == max_interrupted) node.interrupted.clear();
   node.interrupted[change] = size;
   // As at its seek, or each of a guest's later writes would be made twice. But a truncate would
@@ -146,7 +167,7 @@ Task<Status> refuse(Request request, Opening& opening, Change change) {
   const bool stays_in_doubt = node.may_lag() && change.digest == 0;
   if (opening.is_trusted_as_qemu() && !node.has_shrunk() && node.told == size && !stays_in_doubt)
     filesystem.nodes.renew(opening.node(), size);
-  co_return fail(Code::interrupted, "the end of this file has moved; make the call again");
+  co_return end_has_moved();
 }
 
 // For an old node. `true_end` counts the writes that are under way.

@@ -6,7 +6,9 @@
 // kernel's size and answer EINTR. An append then comes back at the true end, so whatever comes back
 // with the same offset and bytes was meant so. No notice lowers a size, so after a shrink the
 // answer is EBUSY, until the next lock. A write below every size that the kernel may have is no
-// append, and needs none of this.
+// append, and needs none of this. With so many requests out that the kernel may be holding an
+// append back, no repetition can be believed: a write gets EINTR until that is over, or EBUSY after
+// 10 s.
 //
 // No guest meets this: QEMU's whole sectors go as they are, unless they have O_APPEND. It repeats
 // its other writes, so those are asked for again even after a shrink. Its seek to the end makes the

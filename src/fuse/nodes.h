@@ -69,10 +69,11 @@ struct Node {
   // No notice is needed up to this size. An answer never raises it: the kernel drops one that a
   // write, a notice or another answer has overtaken.
   uint64_t heard = 0;
-  // These three are for changes.h.
-  std::set<uint64_t> unjudged;                 // requests to write
-  std::map<Change, uint64_t> interrupted;      // each with the file's size at the time
-  std::optional<uint64_t> next_piece;          // where the write that was last refused would go on
+  // These four are for changes.h.
+  std::set<uint64_t> unjudged;             // requests to write
+  std::map<Change, uint64_t> interrupted;  // each with the file's size at the time
+  std::optional<uint64_t> next_piece;      // where the write that was last refused would go on
+  std::optional<Instant> put_off_since;    // since when a crowd has kept writes from being judged
   std::weak_ptr<std::filesystem::path> asker;  // of a child that makes the kernel ask for the size
   uint64_t lags_begun = 0;
   uint64_t lowered_from = 0;  // an undoing to so much may have been on its way at a lowering

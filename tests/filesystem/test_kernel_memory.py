@@ -557,7 +557,8 @@ def test_a_seek_in_a_crowd_vouches_only_for_a_guest(make_lab, is_guest, outcome)
         assert write.outcomes() == {outcome: 1}
 
 
-def test_in_a_crowd_another_threads_write_of_the_same_bytes_is_no_repetition(make_lab):
+@pytest.mark.parametrize("by_the_same_thread", [False, True])
+def test_in_a_crowd_the_next_write_of_the_same_bytes_is_no_repetition(make_lab, by_the_same_thread):
     """It may be an append that the kernel has held back."""
     lab = make_lab(hosts=2, size="4G", grace="60s", stale_window="60s")
     (host, peer), crowd = lab.hosts, 1010
@@ -578,7 +579,7 @@ def test_in_a_crowd_another_threads_write_of_the_same_bytes_is_no_repetition(mak
         finally:
             host.resume()
         assert (first.result(), reads.outcomes()) == (-1, {2: crowd})
-        assert write_once() == -1
+        assert (thread.submit(write_once).result() if by_the_same_thread else write_once()) == -1
         assert thread.submit(write_once).result() == 2
 
 
