@@ -20,6 +20,12 @@ Task<Result<SectorBytes>> read_or_zeros(Device& device, Sector address) {
   co_return bytes;
 }
 
+Task<Result<uint64_t>> read_version_of_copy(HostSession& session) {
+  CO_ASSIGN(const auto bytes, co_await read_or_zeros(session.device(), superblock_copy_address));
+  const auto copy = decode<Superblock>(bytes, session.geometry(), superblock_copy_address);
+  co_return copy ? copy->stamp.version : 0;
+}
+
 }  // namespace
 
 Task<Result<SettingsNote>> read_settings_note(Device& device, const Geometry& geometry) {
@@ -53,8 +59,11 @@ Task<Status> note_settings(HostSession& session) {
     CO_ASSIGN(const Bytes old, co_await session.read_table(address, 1, Lane::metadata));
     CO_ASSIGN(const Bytes first,
               co_await session.read_table(superblock_address, 1, Lane::metadata));
-    CO_ASSIGN(const auto original, decode<Superblock>(first, geometry, superblock_address));
+    CO_ASSIGN(auto original, decode<Superblock>(first, geometry, superblock_address));
     if (judge_settings_note(old, first, geometry).later) co_return has_gone_back();
+    if (original.record.features.has(Feature::settings_note)) {
+      CO_ASSIGN(original.record.version_of_copy, co_await read_version_of_copy(session));
+    }
     SectorBytes expected, desired;
     std::ranges::copy(old, expected.begin());
     encode(original.record, geometry, address, original.stamp, desired);

@@ -21,6 +21,8 @@ std::string name_of(Feature feature) {
       return "tickets";
     case Feature::snapshots:
       return "snapshots";
+    case Feature::settings_note:
+      return "settings_note";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }

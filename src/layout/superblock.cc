@@ -44,14 +44,14 @@ SettingsNote judge_settings_note(std::span<const uint8_t> note,
   const auto noted = decode<Superblock>(note, geometry, geometry.settings_note());
   if (!noted) return {};
   const auto original = decode<Superblock>(first_sector, geometry, superblock_address);
-  if (!original) return {noted->stamp.version, noted->record};
+  if (!original) return {noted->stamp.version, noted->record.version_of_copy, noted->record};
   const Superblock &has = original->record, &later = noted->record;
   // To do without a verdict on draining costs only resets.
   const bool has_lost = has.deadlines() != later.deadlines() || later.features - has.features ||
                         (has.drains_on != 0 && has.drains_on != later.drains_on);
   if (has_lost && original->stamp.version < noted->stamp.version)
-    return {noted->stamp.version, later};
-  return {noted->stamp.version};
+    return {noted->stamp.version, later.version_of_copy, later};
+  return {noted->stamp.version, later.version_of_copy};
 }
 
 Status require_no_repair(const Superblock& superblock) {

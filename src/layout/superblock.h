@@ -46,12 +46,14 @@ struct Superblock {
   std::string label;
   Duration shorter_grace{};  // 0 if the grace is the stale window
   bool is_retiming = false;  // the pace is about to change, unless a joiner objects
+  // Only in the note of the settings: the version that the copy had then, or 0.
+  uint64_t version_of_copy = 0;
 
   static void fields(auto& codec, auto& self) {
     codec(self.format, self.features, self.proposed, self.reserved);
     codec(self.shape, self.stale_window, self.timed_fencing, self.max_io_delay, self.created,
           self.under_repair, self.drains_on, self.label);
-    codec(self.shorter_grace, self.is_retiming);
+    codec(self.shorter_grace, self.is_retiming, self.version_of_copy);
   }
   bool is_valid(const Geometry&) const;
 
@@ -83,6 +85,7 @@ Result<VolumeDescription> decode_superblock(std::span<const uint8_t> bytes, Sect
 // See claim/settings_note.h.
 struct SettingsNote {
   uint64_t version = 0;  // 0 if there is none
+  uint64_t version_of_copy = 0;
   // If sector 0 is damaged, or is behind the note and has lost a setting by that.
   std::optional<Superblock> later;
 };

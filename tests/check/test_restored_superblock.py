@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from known_issues import expect, known_issue
 from processes import program
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "san"))
@@ -131,7 +130,6 @@ def test_a_stale_note_does_not_outrank_a_sound_copy(make_lab):
     assert stale_window(lab) == 3600
 
 
-@known_issue("with sector 0 damaged, its copy outranks the note")
 def test_a_restored_copy_keeps_the_later_deadlines_although_sector_0_is_damaged(make_lab):
     lab = make_lab(hosts=0, size="1G", stale_window="30s")
     backup = read_sector(lab, 2048)
@@ -139,4 +137,9 @@ def test_a_restored_copy_keeps_the_later_deadlines_although_sector_0_is_damaged(
     write_sector(lab, 2048, backup)
     write_sector(lab, 0, bytes(512))
     lab.atsfs("check", lab.url, "--repair", "--yes")
-    expect(stale_window(lab) == 3600, "the old window is back")
+    assert stale_window(lab) == 3600
+
+
+def test_a_new_volume_is_closed_to_programs_that_lack_the_note(make_lab):
+    lab = make_lab(hosts=0, size="1G")
+    assert "settings_note" in lab.json("status", lab.url)["volume"]["features"]

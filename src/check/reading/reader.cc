@@ -135,10 +135,15 @@ Task<Result<Reader>> Reader::with_noted_settings() const {
   CO_TRY(co_await read_sectors(device(), superblock_address, first_sector));
   const SettingsNote note = judge_settings_note(noted, first_sector, geometry());
   Reader reader = *this;
-  reader.noted_version_ = note.version;
-  // With sector 0 damaged we go by the copy, which every change reaches before the note.
-  if (!note.later || !decode<Superblock>(first_sector, geometry(), superblock_address))
-    co_return reader;
+  reader.noted_version_ = std::max(note.version, note.version_of_copy);
+  if (!note.later) co_return reader;
+  if (!decode<Superblock>(first_sector, geometry(), superblock_address)) {
+    // Every change reaches the copy before the note, so only a copy that has gone back is behind.
+    SectorBytes bytes;
+    CO_TRY(co_await read_sectors(device(), superblock_copy_address, bytes));
+    const auto copy = decode<Superblock>(bytes, geometry(), superblock_copy_address);
+    if (!copy || copy->stamp.version >= note.version_of_copy) co_return reader;
+  }
   Superblock& next = reader.volume_.superblock;
   reader.outdated_deadlines_ = next.deadlines();
   next.set_deadlines(note.later->deadlines());

@@ -78,10 +78,10 @@ struct Render {
             FIELD(region_blocks), FIELD(max_regions),      FIELD(regions)};
   }
   static Json of(const Superblock& record) {
-    return {FIELD(format),        FIELD(features),     FIELD(proposed),      FIELD(reserved),
-            FIELD(shape),         FIELD(stale_window), FIELD(timed_fencing), FIELD(max_io_delay),
-            FIELD(created),       FIELD(under_repair), FIELD(drains_on),     FIELD(label),
-            FIELD(shorter_grace), FIELD(is_retiming)};
+    return {FIELD(format),        FIELD(features),     FIELD(proposed),       FIELD(reserved),
+            FIELD(shape),         FIELD(stale_window), FIELD(timed_fencing),  FIELD(max_io_delay),
+            FIELD(created),       FIELD(under_repair), FIELD(drains_on),      FIELD(label),
+            FIELD(shorter_grace), FIELD(is_retiming),  FIELD(version_of_copy)};
   }
   static Json of(const Bulletin& record) {
     return {FIELD(journal_tail),
