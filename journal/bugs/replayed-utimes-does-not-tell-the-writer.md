@@ -13,3 +13,5 @@ Broken: that backups get no wrong answer. Fixed. Found by a tester of [that fix]
 **Cost.** That answer takes up to 3 s longer.
 
 **Attacks.** The change was only read, and nothing was found.
+
+**Since then** such a `utimes` [is refused](write-hides-under-a-set-time.md), and this fix and its test are gone.

@@ -1,6 +1,6 @@
 # A write left a file's time as it was set, and `setxattr` left ctime
 
-Broken: that backups get no wrong answer. Fixed, unless another host set the time while the writer was stalled. Found by a tester.
+Broken: that backups get no wrong answer. Fixed. Found by a tester.
 
 **How it showed.** An open file was given a time, a mode, an owner or a name, and then written. Its host died within a
 second, and the time stayed for good, so rsync skipped the file. A change of an extended attribute moved no time at all.
@@ -29,3 +29,7 @@ crash between those two leaves ctime as it was. A ctime may be a nanosecond late
 
 **Attacks.** The other way was tried: a set time must not move without a write. It stayed through `cp -a`, `rsync -a`, `tar
 x` and `install -p`, and through a later stat, seek, read, fsync, lock, chmod, setxattr or empty write. With the notice, a peer's `touch` of a running guest's image took 3.8 s. One on the guest's own host, a `chmod`, a `cp -p` of that image and a `touch` of the copy took no more than 0.03 s.
+
+**The last fix.** The open case is closed by giving up a promise: a peer's `utimes` gets `EBUSY` while another host writes the file. The notice and its wait are gone, and so are
+the two tests of them. `test_a_peer_sets_no_time_until_the_writer_has_closed` fails without that. A writer that comes just after the look needs no notice, since its first
+change moves the root's time on, and the set time is based on the earlier one.

@@ -162,7 +162,6 @@ Task<Status> set_attributes(Request request, fuse_ino_t inode, struct stat value
   }
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
-  if (is_done && changes.modified) co_await volume->finish_time_change(request.file());
   if (is_done) co_return co_await get_attributes(request, inode, {});
   const Caller caller =
       which & FUSE_SET_ATTR_SIZE && info.fh ? as_a_writer(request) : request.caller();

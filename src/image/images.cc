@@ -119,15 +119,6 @@ std::vector<std::shared_ptr<Content>> Images::with_unrecorded_times() const {
   return found;
 }
 
-std::vector<std::shared_ptr<Content>> Images::written_and_heard_of() const {
-  std::vector<std::shared_ptr<Content>> found;
-  for (const auto& [file, image] : images_) {
-    if (image->is_writer() && image->content() && context_.notices.is_heard_of(file))
-      found.push_back(image->content());
-  }
-  return found;
-}
-
 Task<Status> Images::checkpoint() {
   std::erase_if(images_, [](const auto& entry) {
     return entry.second.use_count() == 1 && entry.second->holds_nothing();

@@ -15,7 +15,6 @@ class Images {
   std::shared_ptr<Image> get(FileId file);
   std::shared_ptr<Image> find(FileId file) const;
   size_t open_count() const;
-  std::vector<std::shared_ptr<Content>> written_and_heard_of() const;  // see HandoffNotices
   std::vector<std::shared_ptr<Content>> with_unrecorded_times() const;
 
   Task<Result<std::unique_ptr<Handle>>> open(FileId file);

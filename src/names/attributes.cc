@@ -7,10 +7,14 @@ namespace atsfs {
 namespace {
 
 constexpr Duration recording_period = 1s;
-constexpr Duration writer_poll_interval = 20ms;
+constexpr Duration writer_poll_interval = 20ms, wait_for_a_close = 2s;
 constexpr size_t parallel_records = 4;
 
 Error no_such_xattr() { return {Code::no_attribute, "no such attribute"}; }
+
+Error written_elsewhere() {
+  return {Code::busy, "another host is writing this file; set its time there, or after its close"};
+}
 
 Error outcome_is_unknown() {
   return {Code::io,
@@ -42,9 +46,7 @@ FileAttributes::FileAttributes(ImageContext& context, Images& images)
     : context_(context), session_(context.session), images_(images) {}
 
 void FileAttributes::start() {
-  if (!context_.records_times) return;
-  session_.background().spawn(keep_recording_times());
-  session_.background().spawn(heed_notices());
+  if (context_.records_times) session_.background().spawn(keep_recording_times());
 }
 
 Task<> FileAttributes::keep_recording_times() {
@@ -79,51 +81,28 @@ Task<Status> FileAttributes::record_time(std::shared_ptr<Content> content) {
   co_return ok();
 }
 
-Task<> FileAttributes::heed_notices() {
-  while (co_await context_.heartbeat.next_tick() && !context_.closing) {
-    TaskGroup group(session_.runtime());
-    for (auto& content : images_.written_and_heard_of()) {
-      group.spawn(look_for_a_set_time(std::move(content)));
-    }
-    (void)co_await group.join();
-  }
-}
-
-Task<> FileAttributes::look_for_a_set_time(std::shared_ptr<Content> content) {
-  const Result<FileRecords> records = co_await read_file(session_, content->root().file);
-  if (records && records->inode.has_a_set_time(content->root().written_at))
-    content->note_set_time();
-}
-
 bool FileAttributes::has_foreign_writer(const LeaseRecord& lease) const {
   return context_.records_times && lease.writer && lease.writer != session_.self() &&
          !lease.background && !context_.registry.has_ended(lease.writer);
 }
 
-// It hears after one heartbeat, and has read the inode by the next.
-Task<Status> FileAttributes::tell_the_writer(FileId file, Incarnation writer) {
-  Registry& registry = context_.registry;
-  context_.notices.post(file);
-  CO_TRY(co_await context_.heartbeat.announce());
-  CO_TRY(co_await registry.refresh(writer));
-  const SlotRecord& slot = registry.peer(writer.slot).record;
-  const uint64_t enough = slot.beats + 2;
-  const Duration deadline = context_.deadline(3 * session_.beat_interval());
-  while (slot.beats < enough && !registry.has_ended(writer) && !context_.has_passed(deadline)) {
-    CO_TRY(co_await session_.sleep(writer_poll_interval));
-    CO_TRY(co_await registry.refresh(writer));
-  }
-  co_return ok();
-}
-
-// Or that record would pass for a later write. No two hosts' clocks can be compared.
-Task<Status> FileAttributes::outwait_unrecorded_time(FileId file, FileRecords& records) {
-  const Instant deadline = session_.runtime().now() + 2 * recording_period;
-  while (has_foreign_writer(records.lease) && session_.runtime().now() < deadline) {
-    CO_TRY(co_await session_.sleep(writer_poll_interval));
+// A writer that comes later moves the root's time on before its first change. So the lease is read
+// after the root too.
+Task<Result<FileAttributes::Extents>> FileAttributes::extents_at_rest(FileId file,
+                                                                      FileRecords& records) {
+  const Instant deadline = session_.runtime().now() + wait_for_a_close;
+  for (;;) {
+    const LeaseRecord before = records.lease;
+    CO_ASSIGN(const Extents known, co_await extents_if_sound(file, records.inode.kind));
+    if (!context_.records_times) co_return known;
     CO_ASSIGN(records, co_await read_file(session_, file));
+    const bool is_unchanged =
+        records.lease.tenure == before.tenure || records.lease.writer == session_.self();
+    if (is_unchanged && !has_foreign_writer(before) && !has_foreign_writer(records.lease))
+      co_return known;
+    if (session_.runtime().now() > deadline) co_return fail(written_elsewhere());
+    CO_TRY(co_await session_.sleep(writer_poll_interval));
   }
-  co_return ok();
 }
 
 // tar takes a file with no blocks for one hole, and reads none of it.
@@ -241,8 +220,7 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
   Extents known;
   std::shared_ptr<Content> written_here;
   if (changes.modified) {
-    CO_TRY(co_await outwait_unrecorded_time(file, records));
-    CO_ASSIGN(known, co_await extents_if_sound(file, records.inode.kind));
+    CO_ASSIGN(known, co_await extents_at_rest(file, records));
     if (auto image = images_.find(file); image && image->is_writer() && image->try_read()) {
       written_here = image->content();
     }
@@ -273,15 +251,7 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
   if (!status && replaced_time) written_here->note_time_in_inode(*replaced_time);
   CO_TRY(status);
   note_win(note);
-  if (changes.modified && has_foreign_writer(records.lease) && session_.has(Feature::handoffs))
-    (void)co_await tell_the_writer(file, records.lease.writer);  // the time is set in any case
   co_return co_await describe(file, inode.record());
-}
-
-Task<> FileAttributes::finish_time_change(FileId file) {
-  const Result<FileRecords> records = co_await read_file(session_, file);
-  if (records && has_foreign_writer(records->lease) && session_.has(Feature::handoffs))
-    (void)co_await tell_the_writer(file, records->lease.writer);
 }
 
 Task<Result<std::vector<Xattr>>> FileAttributes::read_xattrs(FileId file, Sector first,

@@ -5,11 +5,10 @@
 // With ImageContext::records_times:
 // - Once a second, a writer puts the time of its latest write in the inode. Unlike a checkpoint,
 //   that flushes nothing.
-// - A time that is set stands for every earlier write. A peer first waits for the writer's record.
+// - A time that is set stands for every earlier write. It is refused while another host
+//   writes the file, since that may be stalled and could not be told.
 // - Whoever next holds the file of a writer that died counts that as a write, unless the latest
-//   time was set. So the first write after that moves the root's time on before it is sent, if the
-//   writer knows of it: if it was set on that host, or before the lease was loaded. A peer that
-//   sets it posts a notice, and waits for a writer that is awake to hear that.
+//   time was set. So the first write after that moves the root's time on before it is sent.
 #pragma once
 
 #include "base/caller.h"
@@ -37,8 +36,6 @@ class FileAttributes {
   Task<Result<Attributes>> describe(FileId file, InodeRecord inode);
   Task<Result<Attributes>> change(FileId file, AttributeChanges changes, CommitNote* note,
                                   Caller caller);
-  // What follows the commit of a time, if an earlier incarnation has made that.
-  Task<> finish_time_change(FileId file);
 
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
@@ -58,14 +55,12 @@ class FileAttributes {
 
   Task<> keep_recording_times();
   Task<Status> record_time(std::shared_ptr<Content> content);
-  Task<> heed_notices();
-  Task<> look_for_a_set_time(std::shared_ptr<Content> content);
   bool has_foreign_writer(const LeaseRecord& lease) const;
-  Task<Status> tell_the_writer(FileId file, Incarnation writer);
-  Task<Status> outwait_unrecorded_time(FileId file, FileRecords& records);
 
   Task<Result<Extents>> extents(FileId file, FileKind kind, bool has_root);
   Task<Result<Extents>> extents_if_sound(FileId file, FileKind kind);
+  // Code::busy if another host goes on writing the file. It keeps `records` up to date.
+  Task<Result<Extents>> extents_at_rest(FileId file, FileRecords& records);
   Task<Result<Unpublished>> unpublished(FileId file, LeaseRecord lease);
   Task<Result<Unpublished>> unpublished_if_open(FileId file);
   Task<Status> require_sound_slot(Incarnation writer);

@@ -406,10 +406,6 @@ Task<> Volume::finish_name_change(FileId directory, std::string name) {
   return parts_->directories.finish_change(directory, std::move(name));
 }
 
-Task<> Volume::finish_time_change(FileId file) {
-  return parts_->attributes.finish_time_change(file);
-}
-
 Task<Status> Volume::cancel_handoff(FileId file, std::string host) {
   CO_TRY(co_await read_file(parts_->session, file));
   CO_TRY(co_await parts_->registry.refresh());

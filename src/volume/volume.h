@@ -173,8 +173,6 @@ class Volume {
   Task<Result<bool>> was_committed(const CommitNote& note);
   // For each name of such a change that was, before it is answered.
   Task<> finish_name_change(FileId directory, std::string name);
-  // Likewise, if it has set the time of the last write.
-  Task<> finish_time_change(FileId file);
 
   // Keeps the image for `host` for a minute after its next release. An empty name cancels that.
   Task<Status> handoff(FileId file, std::string host, HandoffMode mode);

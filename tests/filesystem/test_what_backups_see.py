@@ -1,13 +1,12 @@
 """rsync goes by a file's time, tar by its blocks, and sendfile by the kernel's size. None of them
 may hide what a writer that still has the file open has done."""
 
+import errno
 import os
 import time
-from itertools import takewhile
 
 import pytest
 from lab_host import RESTART
-from test_replayed_names import cut_after_commit
 from test_restart import start_program  # noqa: F401
 
 from mounted import MiB, opened
@@ -82,16 +81,27 @@ def test_an_overwritten_file_never_rests_under_an_earlier_time(scene, ending):
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
-@pytest.mark.parametrize("setter", ["ours", "theirs"])
-def test_a_time_that_was_set_stays(scene, setter, ending):
+def test_a_time_that_was_set_stays(scene, ending):
     scene.writer.do(OVERWRITE)
-    if setter == "theirs":  # a peer waits only so long for a writer's record
-        written = scene.ours.stat().st_mtime_ns
-        wait_until(lambda: scene.times()[0] == written, "the time of the write", seconds=20)
-    os.utime(getattr(scene, setter), ns=(LONG_AGO, LONG_AGO))
-    assert getattr(scene, setter).stat().st_mtime_ns == LONG_AGO
+    os.utime(scene.ours, ns=(LONG_AGO, LONG_AGO))
+    assert scene.ours.stat().st_mtime_ns == LONG_AGO
     scene.end(ending)
     assert scene.times()[0] == LONG_AGO
+
+
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_a_peer_sets_no_time_until_the_writer_has_closed(scene, is_stalled):
+    """That writer could not be told, and its crash would then hide a later write under that time."""
+    scene.writer.do(OVERWRITE)
+    if is_stalled:
+        scene.lab.san.fault("stall", host=scene.host.name, op="compare_and_write")
+    with pytest.raises(OSError) as refusal:
+        os.utime(scene.theirs, ns=(LONG_AGO, LONG_AGO))
+    assert refusal.value.errno == errno.EBUSY and scene.times()[0] != LONG_AGO
+    scene.lab.san.clear()
+    scene.end("close")
+    os.utime(scene.theirs, ns=(LONG_AGO, LONG_AGO))
+    assert scene.ours.stat().st_mtime_ns == LONG_AGO
 
 
 def test_a_write_after_a_time_was_set_moves_it_on(scene):
@@ -112,35 +122,6 @@ def test_a_write_just_before_a_crash_moves_a_time_that_was_set(cast, change):
     lab.atsfs("evict", peer.mount, host.name)
     time.sleep(LAG_SECONDS + 1)
     assert (peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file"
-
-
-@pytest.mark.parametrize("peer_restarts", [False, True])
-def test_a_write_just_before_a_crash_moves_a_time_that_a_peer_has_set(cast, peer_restarts):
-    lab = cast.lab(san_options={"audit": "all"})
-    peer, host = lab.hosts if peer_restarts else reversed(lab.hosts)
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
-    written = (host.mount / "file").stat().st_mtime_ns
-    wait_until(lambda: (peer.mount / "file").stat().st_mtime_ns == written, "the time of the write", 60)
-    inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
-
-    def is_set_and_heard():
-        """A writer that the machine starves is as good as stalled."""
-        if peer_restarts:
-            caller = cut_after_commit(cast, lab, f"os.utime('file', ns=({LONG_AGO}, {LONG_AGO}))", "/file")
-            peer.start()
-            assert caller.answer() is None
-        else:
-            os.utime(peer.mount / "file", ns=(LONG_AGO, LONG_AGO))
-        uses = [(event["host"], event["op"]) for event in lab.san.audit()
-                if any(first <= inode < first + count for first, count in event.get("ranges", ()))]
-        return (host.name, "read") in takewhile((peer.name, "compare_and_write").__ne__, reversed(uses))
-
-    wait_until(is_set_and_heard, "the writer to hear of the time", 60)
-    lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
-    writer.do(SAVE.format("B"))
-    host.kill()
-    lab.atsfs("evict", peer.mount, host.name)
-    wait_until(lambda: (peer.mount / "file").stat().st_mtime_ns != LONG_AGO, "a time that rsync would notice", 20)
 
 
 @pytest.mark.parametrize("change", [lambda path: os.setxattr(path, "user.a", b"2"),

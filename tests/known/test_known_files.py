@@ -19,29 +19,6 @@ LAG_SECONDS = 2
 SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
 
 
-@known_issue("a stalled writer does not hear of a time that a peer sets, and records a write's only once a second")
-def test_a_write_just_before_a_crash_moves_a_time_that_was_set_during_a_stall(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
-    written = (host.mount / "file").stat().st_mtime_ns
-    wait_until(lambda: (peer.mount / "file").stat().st_mtime_ns == written, "the time of the write", 60)
-    slot = peer.state()["slot"]
-    stall = lab.san.fault("stall", host=host.name, op="compare_and_write")
-    os.utime(peer.mount / "file", (1000, 1000))
-    wait_until(lambda: not lab.json("inspect", lab.url, "slot", slot)["records"][0]["fields"]["bulletin"]["handed_off"],
-               "its notice to end", 60)
-    lab.san.clear(stall)
-    before = (peer.mount / "file").stat().st_mtime_ns
-    inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
-    lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
-    writer.do(SAVE.format("B"))
-    host.kill()
-    lab.atsfs("evict", peer.mount, host.name)
-    time.sleep(LAG_SECONDS + 1)
-    expect((peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file")
-
-
 @known_issue("after a takeover, a reservation looks like what an interrupted truncate has left")
 def test_a_reservation_outlives_a_crash(cast):
     lab = cast.lab()
