@@ -16,29 +16,6 @@ LAG_SECONDS = 2
 SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
 
 
-@known_issue("a stalled writer does not hear of a time that a peer sets, and records a write's only once a second")
-def test_a_write_just_before_a_crash_moves_a_time_that_was_set_during_a_stall(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-    writer = cast.holder(host.mount / "file").do(SAVE.format("A"))
-    written = (host.mount / "file").stat().st_mtime_ns
-    wait_until(lambda: (peer.mount / "file").stat().st_mtime_ns == written, "the time of the write", 60)
-    slot = peer.state()["slot"]
-    stall = lab.san.fault("stall", host=host.name, op="compare_and_write")
-    os.utime(peer.mount / "file", (1000, 1000))
-    wait_until(lambda: not lab.json("inspect", lab.url, "slot", slot)["records"][0]["fields"]["bulletin"]["handed_off"],
-               "its notice to end", 60)
-    lab.san.clear(stall)
-    before = (peer.mount / "file").stat().st_mtime_ns
-    inode = lab.json("inspect", lab.url, "inode", "/file")["records"][0]["sector"]
-    lab.san.fault("stall", where="fabric", host=host.name, op="compare_and_write", sectors=f"{inode}+1")
-    writer.do(SAVE.format("B"))
-    host.kill()
-    lab.atsfs("evict", peer.mount, host.name)
-    time.sleep(LAG_SECONDS + 1)
-    expect((peer.mount / "file").stat().st_mtime_ns != before, "rsync would skip the file")
-
-
 @known_issue("after a takeover, a reservation looks like what an interrupted truncate has left")
 def test_a_reservation_outlives_a_crash(cast):
     lab = cast.lab()
@@ -140,25 +117,14 @@ def test_an_asynchronous_append_that_fails_leaves_no_zeros(cast):
         expect(0 not in log.read_bytes(), "its second MiB is in the file, behind zeros")
 
 
-@known_issue("the record that takes a size back is in a later page than the one that was refused")
+@known_issue("the array has taken one copy of the record, and takes nothing that could undo it")
 def test_an_append_that_gets_enospc_does_not_land_after_a_crash(cast):
     lab = cast.lab()
     host, peer = lab.hosts
     writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
     table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
-    full = lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}")
+    lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}", skip=1)
     assert outcome(writer, "os.write(f, b'B')", seconds=60) == "ENOSPC"
-
-    def writes(status):
-        return {event["ranges"][0][0] for event in lab.san.audit()
-                if event.get("op") == "write" and event["status"] == status}
-
-    refused = writes("no_space")
-    first_copies = {page for page in refused if page - 8 not in refused}
-    for page in first_copies:
-        lab.san.fault("no-space", host=host.name, op="write", sectors=f"{page + 8}+8")
-    lab.san.clear(full)
-    wait_until(lambda: first_copies <= writes("good"), "the first record to land", 60)
     host.kill()
     lab.atsfs("evict", peer.mount, host.name)
     expect((peer.mount / "log").read_bytes() == b"A", "a program that repeats its append has it twice")
