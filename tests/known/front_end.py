@@ -70,9 +70,9 @@ class FrontEnd:
     def _answered(self, ring=0):
         return struct.unpack_from("H", self.memory, ring * RING_BYTES + USED + 2)[0]
 
-    def succeeds(self, kind, address=BUFFER, length=0, seconds=50):
-        """A request for the start of the disk."""
-        struct.pack_into("IIQ", self.memory, HEADER, kind, 0, 0)
+    def succeeds(self, kind, address=BUFFER, length=0, seconds=50, offset=0):
+        """A request for the disk's bytes from `offset` on."""
+        struct.pack_into("IIQ", self.memory, HEADER, kind, 0, offset // 512)
         self.memory[STATUS] = 255
         data = [(address, length, NEXT | FILLED * (kind == READ))] if length else []
         chain = [(HEADER, 16, NEXT), *data, (STATUS, 1, FILLED)]
