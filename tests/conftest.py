@@ -18,7 +18,6 @@ import pytest
 
 sys.path += [str(Path(__file__).resolve().parent / name) for name in ("filesystem", "guests", "storage", "known")]
 
-import lanes
 from cast import Cast
 from lab import Lab, scratch_parent
 
@@ -43,12 +42,6 @@ def give_child_a_main_thread():
 
 
 os.register_at_fork(after_in_child=give_child_a_main_thread)
-
-
-@pytest.hookimpl(tryfirst=True)  # before xdist reads the marks
-def pytest_collection_modifyitems(config, items):
-    if config.getoption("loadgroup", False):
-        lanes.arrange(items)
 
 
 @pytest.fixture(scope="module", autouse=True)

@@ -5,14 +5,16 @@ reaches 10.0.N.x by its cable N, which is 1 or 2. A third cable joins the two ho
 brings the test's ssh. Nothing leads to a mirror, so whatever is to be installed must be in PACKAGES.
 """
 
+import hashlib
 import json
 import socket
 import subprocess
 from pathlib import Path
 
 from debian_root import make_root
+from fetch_cache import cached
 from guest import KERNEL_ARGUMENTS
-from processes import wait_until
+from processes import on_emulator_cores, wait_until
 from san import San
 
 PATIENCE_SECONDS = 400
@@ -58,10 +60,21 @@ def _network_files(host):
         yield f"etc/systemd/network/{host}{cable}.network", text
 
 
+def pristine_root():
+    """A host's files as Debian installs them. They are fetched on first use."""
+    recipe = hashlib.sha256(repr((PACKAGES, NO_INITRAMFS)).encode()).hexdigest()[:8]
+
+    def fill(directory):
+        directory.chmod(0o700)  # it holds set-id programs, which nobody updates
+        make_root(directory / "root", "trixie", PACKAGES, *NO_INITRAMFS)
+
+    return cached(f"trixie-{recipe}", fill) / "root"
+
+
 def make_image(directory):
     """Writes a host's files, its disk and root's key into `directory`."""
     root = directory / "root"
-    make_root(root, "trixie", PACKAGES, *NO_INITRAMFS)
+    subprocess.run(["cp", "--archive", pristine_root(), root], check=True)
     subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", directory / "key"], check=True)
     files = {"root/.ssh/id_ed25519": (directory / "key").read_text(),
              "root/.ssh/authorized_keys": (directory / "key.pub").read_text(),
@@ -118,7 +131,7 @@ class DebianHost:
             "-device", f"virtio-net-pci,netdev=cable{cable},mac={mac(number, cable)},romfile=")]
         with open(here / "console", "ab") as console:
             self.process = subprocess.Popen(
-                [*self.site.inside, *emulator_of(root), "-nodefaults", "-no-user-config",
+                [*on_emulator_cores(), *self.site.inside, *emulator_of(root), "-nodefaults", "-no-user-config",
                  "-display", "none", "-accel", "tcg", "-smp", "1", "-m", "3G",
                  "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt,-svm", "-serial", "stdio",
                  "-uuid", f"a75f5000-0000-4000-8000-00000000000{number}",

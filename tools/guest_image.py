@@ -1,6 +1,6 @@
 """What a test guest boots: a kernel of Debian's, and an initramfs around busybox.
 
-The kernel package is unpacked under build/unpacked/, never installed. Any number of processes may
+The kernel package is unpacked into the tests' cache, never installed. Any number of processes may
 ask for it at once.
 """
 

@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 from guest import Guest, build_initramfs
 from guest_image import BACKPORTS
-from processes import program, wait_until
+from processes import on_emulator_cores, program, wait_until
 
 NAME = "linux"
 INITIATOR = f"iqn.2027-01.dev.atsfs:{NAME}"
@@ -57,7 +57,7 @@ class KernelHost:
             files=FILES, script=START, suite=SUITES[way],
             programs=[*PROGRAMS, *programs, program("atsfs", bin_directory)])
         self.guest = Guest(initramfs, devices, memory_mib=memory_mib,
-                           cpus=cpus, suite=SUITES[way])
+                           cpus=cpus, suite=SUITES[way], wrapper=on_emulator_cores())
         self.run, self.attempt = self.guest.run, self.guest.attempt
         self.disks = ["sd" + "abcd"[index] for index in range(len(adapters))]
 

@@ -10,7 +10,7 @@ and is not fit for atsfs: docs/storage.md says why.
 from pathlib import Path
 
 from guest import Guest, build_initramfs
-from processes import free_port
+from processes import free_port, on_emulator_cores
 
 TARGET = "iqn.2027-01.org.linux-iscsi:atsfs"
 MODULES = ["virtio_pci", "virtio_blk", "virtio_net", "crc32c_generic", "crct10dif_generic",
@@ -101,7 +101,7 @@ class Lio:
             "-device", f"virtio-blk-pci,drive=disk,logical_block_size={sector_bytes},"
                        f"physical_block_size={sector_bytes}",
             "-netdev", "user,id=net,restrict=on", "-device", "virtio-net-pci,netdev=net,romfile=",
-        ], memory_mib=512 + (size >> 20))
+        ], memory_mib=512 + (size >> 20), wrapper=on_emulator_cores())
         try:
             self.guest.wait_until_ready()
             self.port = self._forward_a_port()

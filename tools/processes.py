@@ -6,10 +6,24 @@ import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+# The test runner sets these variables.
+EMULATOR_CORES = "ATSFS_EMULATOR_CORES"  # where emulated hosts are to run
+EMULATOR_NOTE = "ATSFS_EMULATOR_NOTE"  # a file that tells it that a test has started one
+MOST_PORTS_HELD = 64
+
+_port_holders: list[socket.socket] = []
 
 
 def program(name, bin_directory=None):
     return str(Path(bin_directory or os.environ.get("ATSFS_BIN") or ROOT / "build/bin") / name)
+
+
+def on_emulator_cores() -> list[str]:
+    """The words before the command of an emulated host, whose daemon has deadlines in real time."""
+    if note := os.environ.get(EMULATOR_NOTE):
+        Path(note).touch()
+    cores = os.environ.get(EMULATOR_CORES)
+    return ["taskset", "-c", cores] if cores else []
 
 
 def is_running(pid):
@@ -20,9 +34,15 @@ def is_running(pid):
 
 
 def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """A port for a server that sets SO_REUSEADDR. It stays bound here, so the kernel gives it to no
+    other test before that server starts, or while it restarts."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    _port_holders.append(holder)
+    if len(_port_holders) > MOST_PORTS_HELD:
+        _port_holders.pop(0).close()
+    return holder.getsockname()[1]
 
 
 def wait_until(condition, what, seconds=60):

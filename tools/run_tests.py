@@ -1,87 +1,82 @@
-"""Runs every test, and ends with one line of totals. `./dev test` builds first and then calls this.
+"""`./dev test`, `quick`, `soak` and `costs`. docs/testing.md describes them."""
 
-With arguments, it runs only pytest, with those arguments.
-"""
-
+import argparse
+import contextlib
 import os
+import shutil
 import subprocess
 import sys
-import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from xml.etree import ElementTree
+from collections.abc import Sequence
 
-ROOT = Path(__file__).resolve().parent.parent
-CORES = len(os.sched_getaffinity(0))
-PYTEST = [sys.executable, "-m", "pytest"]
+from processes import ROOT
+from runner.builds import build_for, needs_a_sanitizer
+from runner.catalogue import LINT, PYTEST, Test, pytest_tests, unit_tests
+from runner.costs import RECORDED, Estimates
+from runner.execution import run_jobs
+from runner.jobs import make_jobs
+from runner.results import Results
 
-
-def ctest(build):
-    return ["ctest", "--test-dir", build, "-j", str(CORES), "--timeout", "900",
-            "--output-on-failure", "--output-junit"]
-
-
-def pytest(marks, workers=0):
-    """tests/lanes.py has the order in which the workers take them."""
-    sharing = ["-n", str(workers), "--dist", "loadgroup"] if workers else []
-    return [*PYTEST, "-m", marks, *sharing, "--durations", "10", "--junitxml"]
+RUNS = ROOT / "build/test-runs"
+QUICK_SECONDS = {"processes": 2, "compute": 4}
+QUICK_CAMPAIGN = "tests/simulation/test_simulation.py::test_a_thousand_seeds[1]"
 
 
-def count(report):
-    """The names of the tests that failed, and how many passed, were skipped, and failed as expected."""
-    failed, passed, skipped, known = [], 0, 0, 0
-    for case in ElementTree.parse(report).iter("testcase"):
-        if case.find("failure") is not None or case.find("error") is not None:
-            failed.append(case.get("name"))
-        elif case.find("skipped[@type='pytest.xfail']") is not None:
-            known += 1
-        elif case.find("skipped") is not None:
-            skipped += 1
-        else:
-            passed += 1
-    return failed, passed, skipped, known
+def run(label: str, tests: Sequence[Test], times: int = 1) -> int:
+    directory = RUNS / f"{label}-{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}"
+    directory.mkdir(parents=True)
+    results, estimates = Results(directory, [test.name for test in tests] * times), Estimates()
+    run_jobs([job for _ in range(times) for job in make_jobs(tests, estimates)], results)
+    return 0 if results.close() else 1
 
 
-def run_stage(name, command, output=None):
-    """The command takes its report's path as a last word. Returns what count() does."""
-    print(f"== {name}", file=output, flush=True)
-    started = time.monotonic()
-    with tempfile.TemporaryDirectory() as directory:
-        report = os.path.join(directory, "report.xml")
-        code = subprocess.run([*command, report], cwd=ROOT, stdout=output, stderr=output).returncode
-        failed, *counts = count(report) if os.path.exists(report) else ([], 0, 0, 0)
-    print(f"== {name}: {time.monotonic() - started:.0f} s", file=output, flush=True)
-    if code != 0 and not failed:
-        failed = [f"exit code {code}"]
-    return [f"{name}: {test}" for test in failed], *counts
+def test(arguments: list[str]) -> int:
+    if arguments:
+        build_for(arguments)
+        return subprocess.run([*PYTEST, *arguments], cwd=ROOT).returncode
+    units = [test for build in ("build", "build-asan", "build-tsan") for test in unit_tests(build)]
+    return run("test", [LINT, *units, *pytest_tests()])
 
 
-def run_stages():
-    """Tests that fill the machine run apart from those whose daemons must keep a heartbeat."""
-    with ThreadPoolExecutor() as beside, tempfile.TemporaryFile("a+", errors="replace") as output:
-        # These have no deadlines, so they can have whatever cores the unit tests leave idle.
-        computing = beside.submit(run_stage, "simulation, model and fuzzers",
-                                  ["nice", "-n", "19", *pytest("compute", max(1, CORES // 8))], output)
-        for build in ("build", "build-asan", "build-tsan"):
-            yield run_stage(f"unit tests in {build}", ctest(build))
-        yield computing.result()
-        output.seek(0)
-        print(output.read(), end="", flush=True)
-    yield run_stage("real processes", pytest("not compute and not alone", max(1, CORES // 3)))
-    yield run_stage("real processes at full size", pytest("alone"))
+def quick(arguments: list[str]) -> int:
+    argparse.ArgumentParser(prog="./dev quick", description="Runs the lint and the short tests.").parse_args(arguments)
+    estimates = Estimates()
+
+    def is_quick(test: Test) -> bool:
+        is_short = estimates.of(test.name).seconds <= QUICK_SECONDS[test.kind] or test.name == QUICK_CAMPAIGN
+        return is_short and not needs_a_sanitizer(test.name.partition("[")[0])
+
+    return run("quick", [LINT, *unit_tests("build"), *filter(is_quick, pytest_tests("-m", "not alone"))])
 
 
-def main():
-    if len(sys.argv) > 1:
-        return subprocess.run(PYTEST + sys.argv[1:], cwd=ROOT).returncode
-    failures, *counts = zip(*run_stages())
-    failed, (passed, skipped, known) = sum(failures, []), map(sum, counts)
-    for test in failed:  # again, since an early stage is far above
-        print("failed in", test)
-    print(f"{passed} passed, {len(failed)} failed, {skipped} skipped, {known} xfailed (the README's known issues)")
-    return 1 if failed else 0
+def soak(arguments: list[str]) -> int:
+    parser = argparse.ArgumentParser(prog="./dev soak", usage="%(prog)s [--times N] [--load N] TEST [PYTEST ARGS]",
+                                     description="Repeats tests side by side, on a busy machine.")
+    parser.add_argument("--times", type=int, default=30, metavar="N", help="runs of each test (30)")
+    parser.add_argument("--load", type=int, default=len(os.sched_getaffinity(0)), metavar="N",
+                        help="processes that spin meanwhile (one for each core)")
+    options, selection = parser.parse_known_args(arguments)
+    if not selection or options.times < 1 or options.load < 0:
+        parser.error("name a test, to be run at least once and with a load of 0 or more")
+    build_for(selection)
+    tests = pytest_tests(*selection)
+    with contextlib.ExitStack() as load:
+        for _ in range(options.load):
+            # Each has a session of its own, as a daemon has, since the kernel shares cores out by session.
+            spinner = load.enter_context(subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", "sha256sum", "/dev/zero"], start_new_session=True))
+            load.callback(spinner.kill)
+        return run("soak", tests, options.times)
+
+
+def costs(arguments: list[str]) -> int:
+    argparse.ArgumentParser(prog="./dev costs", description="Records the last whole run's times.").parse_args(arguments)
+    if not (measured := sorted(RUNS.glob("test-*/costs.tsv"))):
+        sys.exit("No whole run has ended in this checkout. Run ./dev test first.")
+    shutil.copy(measured[-1], RECORDED)
+    print(f"copied {measured[-1]} to {RECORDED}")
+    return 0
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit({"test": test, "soak": soak, "costs": costs}[sys.argv[1]](sys.argv[2:]))

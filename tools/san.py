@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from processes import is_running, program, wait_until
+from processes import free_port, is_running, program, wait_until
 
 PATIENCE_SECONDS = 60
 
@@ -49,7 +49,8 @@ class San:
                  **options):
         self.directory = Path(directory)
         self.size = size
-        self.listen = [listen] if isinstance(listen, str) else listen or ["127.0.0.1:0"] * portals
+        listen = listen or [f"127.0.0.1:{free_port()}" for _ in range(portals)]
+        self.listen = [listen] if isinstance(listen, str) else listen
         self.options = as_options(options) + list(arguments)
         self.wrapper = list(wrapper)
         self.log = self.directory / "san.log"

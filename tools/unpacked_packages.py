@@ -1,15 +1,13 @@
-"""Debian packages that are unpacked under build/ and not installed, because installing them would
+"""Debian packages that are unpacked into a cache and not installed, because installing them would
 change the machine: a kernel, or a server that starts itself."""
 
-import fcntl
-import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
 from debian_root import mirror
+from fetch_cache import cached
 
-CACHE = Path(__file__).resolve().parent.parent / "build/unpacked"
 KEYRING = "/usr/share/keyrings/debian-archive-keyring.gpg"
 
 
@@ -53,18 +51,13 @@ def unpacked(name, find_packages=None, prepare=None, suite=None):
     else from this machine's own release. `prepare(directory)` runs once.
     """
     find_packages = find_packages or (lambda *_: [name])
-    CACHE.mkdir(parents=True, exist_ok=True)
-    whole, partial = CACHE / name, CACHE / f"{name}.partial"
-    with open(CACHE / f"{name}.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not whole.exists():
-            shutil.rmtree(partial, ignore_errors=True)
-            partial.mkdir()
-            if suite:
-                _fetch_from_suite(suite, find_packages, partial)
-            else:
-                _fetch(find_packages, partial)
-            if prepare:
-                prepare(partial)
-            partial.rename(whole)
-    return whole
+
+    def fill(directory):
+        if suite:
+            _fetch_from_suite(suite, find_packages, directory)
+        else:
+            _fetch(find_packages, directory)
+        if prepare:
+            prepare(directory)
+
+    return cached(name, fill)

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 BENCH = Path(__file__).resolve().parents[2] / "bench"
-SECOND_LANE = pytest.mark.xdist_group("benchmark_of_one_host")
 
 
 def run_benchmark(*arguments):
@@ -22,10 +21,8 @@ def run_benchmark(*arguments):
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
         "fleet-trim,mass-delete",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
-        pytest.param("host,storm-busy,storm-cold,storm-volatile,checkpoints", marks=SECOND_LANE),
-        pytest.param(
-            "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs", marks=SECOND_LANE
-        ),
+        "host,storm-busy,storm-cold,storm-volatile,checkpoints",
+        "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs",
         "fleet,failures,handoff,restart,mount",
         "storm,storm-failing,one-image --front-ends file",
     ],
@@ -42,7 +39,6 @@ def test_quick_run_fills_in_the_table(scenarios, tmp_path):
     assert list(tmp_path.glob("*.png"))
 
 
-@SECOND_LANE
 def test_quick_run_with_the_reserve(tmp_path, monkeypatch):
     monkeypatch.delenv("ATSFS_ZERO_AHEAD")
     scenarios = "first-use,while-filling,storm-refill"

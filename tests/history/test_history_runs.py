@@ -23,10 +23,6 @@ from history.settings import Settings
 
 DEFAULTS = {"stale_window": 0, "region_size": ""}
 STALL_SECONDS = 90
-# These have a light load and the default grace, so they can run beside the others.
-mostly_waits = pytest.mark.xdist_group("long_stalls")
-second_lane = pytest.mark.xdist_group("more_histories")
-third_lane = pytest.mark.xdist_group("file_export_histories")
 
 OUTAGES = (
     "kill,pause,stall_fabric,stall_array,stall_and_tear,cut,evict,restart,drop,lose_replies,"
@@ -50,7 +46,7 @@ def in_both_mixes(outages, all_kinds, **more):
     return pytest.mark.parametrize(
         "mix, kinds",
         [
-            pytest.param(ONLY_OUTAGES, outages, id="outages", marks=second_lane),
+            pytest.param(ONLY_OUTAGES, outages, id="outages"),
             pytest.param(more, all_kinds, id="all_kinds"),
         ],
     )
@@ -153,7 +149,6 @@ def test_migrations_and_growth_under_compound_faults(run, mix, kinds):
     assert sum(grow.ok for grow in history.by_kind["grow"]) == settings.growth_gib
 
 
-@second_lane
 def test_random_faults_on_an_array_whose_ports_change(run):
     kinds = "change_ports,slow_path,cut,drop,stall_fabric,kill"
     settings = Settings(hosts=6, seed=7, seconds=30, fault_gap=1, paths=2, kinds=kinds, **NO_CACHE)
@@ -167,7 +162,6 @@ ODDITIES = (
 )
 
 
-@third_lane
 @pytest.mark.parametrize(
     "mix",
     [
@@ -190,7 +184,6 @@ def test_file_exports_under_random_faults(run, mix):
         ("file", "file"), ("file", "mount"), ("mount", "file")}
 
 
-@third_lane
 def test_guests_on_file_exports_outlive_kills_and_are_resumed_after_evictions(run):
     load = {"file_exports": 1, "resumed_guests": 6, "pace": 0.01, **eager(2)}
     settings = Settings(hosts=4, seconds=36, keepers=1, **load, **DEFAULTS)
@@ -233,7 +226,6 @@ def test_random_faults_on_a_volume_that_keeps_running_full(run, mix, kinds):
     ), "only the inspector, who always fills the volume, found it full"
 
 
-@second_lane
 def test_an_array_that_runs_full_and_fails_commands(run):
     """Nothing else goes wrong, so these faults alone must explain every error and every fence."""
     kinds = "fail_commands,run_out_of_space"
@@ -255,7 +247,6 @@ def test_an_array_that_runs_full_and_fails_commands(run):
     )
 
 
-@second_lane
 def test_small_files_under_random_faults(run):
     kinds = (
         "kill,pause,cut,evict,restart,drop,lose_replies,fail_commands,run_out_of_space,"
@@ -279,7 +270,6 @@ def test_small_files_under_random_faults(run):
         assert history.tally[what] > 0, what
 
 
-@second_lane
 def test_calls_on_small_files_outlive_kills_that_spare_the_keeper(run):
     """Each kill finds changes held at the array, done or not, whose outcome the next daemon must
     find out. Nothing here excuses an error."""
@@ -299,7 +289,6 @@ def test_calls_on_small_files_outlive_kills_that_spare_the_keeper(run):
     )
 
 
-@mostly_waits
 def test_a_host_stalls_for_90_seconds_with_writes_queued(run):
     """h0 stalls in the fabric and h1 inside the array. h2 is back before its queue is released."""
     faults = [
@@ -337,7 +326,6 @@ def test_a_host_stalls_for_90_seconds_with_writes_queued(run):
     ), "h2 was not back before its queue was released"
 
 
-@mostly_waits
 def test_all_hosts_stall_for_90_seconds(run):
     """Afterwards each daemon is killed twice under its keeper, which costs only time as well."""
     settings = Settings(hosts=6, seconds=STALL_SECONDS + 12, pace=0.01, keepers=1, **DEFAULTS)

@@ -14,7 +14,6 @@ WORKERS = 3  # more than there are paths
 OPTIONS = f"--workers {WORKERS} --eager-workers"
 IMAGES, PAGES = range(4), 2
 LONG = 600  # seconds: a load ends by its limit
-pytestmark = pytest.mark.xdist_group("kernel_workers")
 on_both_kernels = pytest.mark.parametrize("way", SUITES)
 
 

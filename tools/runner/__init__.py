@@ -1,0 +1,1 @@
+"""Runs the tests side by side, from one queue. docs/testing.md describes it."""
