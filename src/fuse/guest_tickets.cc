@@ -11,7 +11,7 @@
 namespace atsfs::fuse {
 namespace {
 
-constexpr Duration wait_for_a_link = 2s, gap_between_matches = 50ms;
+constexpr Duration patience = 2s, gap_between_attempts = 50ms;
 constexpr Duration gap_between_explanations = 1min;
 
 const GuestState& state_of(const Opening& opening) { return opening.handle->token().guest; }
@@ -24,18 +24,29 @@ bool takes_locks(const Opening& opening) {
 }
 
 // With no locks, the next chance to refuse it is its first write, when its source may have ended.
-// Only a name shows that the file is one that it will write.
 Task<Status> await_ticket(Request request, Opening& opening) {
   Handle& handle = *opening.handle;
   EventLoop& loop = request.filesystem.host.loop();
-  for (const Instant deadline = loop.now() + wait_for_a_link;;) {
+  for (const Instant deadline = loop.now() + patience;;) {
     const Result<bool> has_one = co_await tickets::match_links(handle);
-    if (has_one.value_or(true) || !handle.is_being_handed_here()) co_return ok();
-    if (loop.now() >= deadline) break;
-    co_await loop.sleep(gap_between_matches);
+    if (has_one.value_or(true) || opening.marks.had_readers) co_return ok();
+    if (loop.now() >= deadline || !handle.is_being_handed_here()) break;
+    co_await loop.sleep(gap_between_attempts);
   }
   co_await explain_missing_ticket(request.filesystem, opening);
   co_return fail(Code::superseded, "this QEMU's guest comes from elsewhere, and has no ticket");
+}
+
+// A `cont` that fails can be repeated. The close of a target that has just ended may be on its way.
+Task<Status> take_back(Request request, Opening& opening) {
+  EventLoop& loop = request.filesystem.host.loop();
+  for (const Instant deadline = loop.now() + patience;;) {
+    const Status begun = co_await tickets::begin_hold(*opening.handle);
+    if (!failed_with(begun, Code::busy))
+      co_return failed_with(begun, Code::superseded) ? begun : ok();
+    if (loop.now() >= deadline) co_return begun;
+    co_await loop.sleep(gap_between_attempts);
+  }
 }
 
 // A QEMU with no locks takes up a disk that it may write. An error of the array's must not keep it
@@ -46,9 +57,10 @@ Task<Status> take_up(Request request, Opening& opening) {
   if (guest.credential.is_missing()) co_return co_await await_ticket(request, opening);
   if (guest.is_holding) {
     if (guard("seek_shows_a_source_running_on")) co_await tickets::go_on(*opening.handle);
-  } else if (guest.has_held || !guest.credential.names_a_hold()) {
-    const Status begun = co_await tickets::begin_hold(*opening.handle);
-    if (failed_with(begun, Code::superseded)) co_return begun;
+  } else if (guest.has_held) {
+    co_return co_await take_back(request, opening);
+  } else if (!guest.credential.names_a_hold()) {
+    (void)co_await tickets::begin_hold(*opening.handle);
   }
   co_return ok();
 }
@@ -91,6 +103,9 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
   const Credential credential = state_of(opening).credential;
   if (!credential.is_a_guests()) co_return ok();
   if (opening.marks.is_yet_to_seek && credential.is_missing()) {
+    opening.marks.had_readers =
+        handle.is_held_for(Access::shared) && !handle.is_being_handed_here();
+    request.filesystem.files.keep(opening);
     // No link can bring it one, so it is refused before its memory is copied.
     const bool is_hopeless =
         !opening.volume->features().has(Feature::tickets) && handle.is_held_for(Access::exclusive);
@@ -102,6 +117,8 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
   if (is_for_writing && !takes_locks(opening)) co_return co_await take_up(request, opening);
   // It may close its other descriptor next, and the kernel tells us of that too late.
   if (!is_for_writing && state_of(opening).is_holding && !handle.is_suspended()) {
+    // A named target would take a free file while it is paused, and this guest could not go on.
+    if (!takes_locks(opening) && tickets::has_a_successor(handle)) tickets::extend_hold(handle);
     co_await request.filesystem.host.link_watch().note_stop(handle);
     if (!takes_locks(opening)) (void)co_await tickets::publish(handle);  // else its release does
   }

@@ -38,6 +38,7 @@ struct Marks {
   bool is_given_up = false;     // no resume is to be waited for
   bool has_truncated = false;   // since its last seek to the end
   bool is_yet_to_seek = false;  // as QEMU does after its first open of a file
+  bool had_readers = false;     // as a target opened it, so it may be a backing file
   // Under this host's writer lease, the kernel's size was no less than the file's, and no other
   // node has added data since. So no append through it can land on another's.
   bool knows_the_end = false;

@@ -28,6 +28,10 @@ struct LinkHistory {
                                        const std::function<bool(pid_t)>& is_a_target) const;
 };
 
+// Keeps two links in `chosen` at most. `open` is from publishable(). True if the choice has
+// changed.
+bool choose_links(std::vector<LinkHash>& chosen, std::span<const ProcessLink> open);
+
 std::string to_string(const LinkHistory& history);
 LinkHistory parse_link_history(const std::string& text);
 

@@ -29,7 +29,7 @@ TEST(LinkHistory, PublishesOnlyWhatIsNewerThanTheFirstLook) {
                            {.hash = 4, .peer = target},
                            {.hash = 5, .peer = manager}});
   EXPECT_TRUE(history.note(open));
-  EXPECT_THAT(published(history, open), ElementsAre(4, 3, 2));
+  EXPECT_THAT(published(history, open), ElementsAre(4, 3, 2, 5));
 }
 
 TEST(LinkHistory, ItsRecordTellsNoLookFromOneThatFoundNothing) {
@@ -38,6 +38,17 @@ TEST(LinkHistory, ItsRecordTellsNoLookFromOneThatFoundNothing) {
   history.note({});
   EXPECT_EQ(parse_link_history(to_string(history)), history);
   EXPECT_EQ(parse_link_history(""), LinkHistory{});
+}
+
+TEST(LinkHistory, ItsChoiceOutlastsACloseAndChangesOnlyForAFarBusierLink) {
+  std::vector<LinkHash> chosen;
+  EXPECT_FALSE(choose_links(chosen, {}));
+  EXPECT_TRUE(choose_links(chosen, {{{1, 100}}}));
+  EXPECT_TRUE(choose_links(chosen, {{{2, 10}}}));
+  EXPECT_THAT(chosen, ElementsAre(LinkHash{2}, LinkHash{1}));
+  EXPECT_FALSE(choose_links(chosen, {{{3, 30}, {2, 20}}}));
+  EXPECT_TRUE(choose_links(chosen, {{{3, 300}, {2, 20}}}));
+  EXPECT_THAT(chosen, ElementsAre(LinkHash{3}, LinkHash{2}));
 }
 
 TEST(LinkHistory, ForgetsTheOldestOfManyLinks) {

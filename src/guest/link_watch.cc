@@ -17,7 +17,6 @@ constexpr Duration time_to_be_seen = 3 * poll_interval;
 // For a process that has made no connection for long, such as a target that was left over.
 constexpr Duration quiet_time = 10min, quiet_poll_interval = 100ms;
 constexpr Duration burial_interval = 2s;
-constexpr size_t published_links = std::tuple_size_v<LinkHashes>;
 
 // A file with a reader lease is a backing file or a CD, for which no ticket will come.
 bool lacks_a_ticket(const Handle* handle) {
@@ -122,7 +121,6 @@ Task<> LinkWatch::remove(Handle& handle) {
   while (in_use_.contains(&handle)) co_await call_ended_.wait();
 }
 
-// The busiest of many channels keep changing places, and each change would cost a command.
 Task<> LinkWatch::look(Guest& guest) {
   const uint64_t starts = guest.starts;
   const std::optional<std::vector<ProcessLink>> open = co_await guest.reader.read();
@@ -131,22 +129,13 @@ Task<> LinkWatch::look(Guest& guest) {
   save(guest);
   for (Handle* handle : guest.handles()) tickets::offer_links(*handle, guest.history.had);
 
-  std::vector<ProcessLink> links = guest.history.publishable(*open, [this](pid_t peer) {
+  const std::vector<ProcessLink> links = guest.history.publishable(*open, [this](pid_t peer) {
     const auto known = guests_.lower_bound({peer});
     return (known != guests_.end() && known->first.id == peer) || is_qemu({peer});
   });
   if (links.empty()) co_return;
-  const auto first = guest.newest.empty()
-                         ? links.end()
-                         : std::ranges::find(links, guest.newest.front().value, &ProcessLink::hash);
   guest.least_age = links.front().least_age;
-  if (first != links.end() && first->sent_bytes > links.front().sent_bytes / 2 &&
-      links.front().peer == 0 && guest.newest.size() >= std::min(links.size(), published_links))
-    co_return;
-  links.resize(std::min(links.size(), published_links));
-  guest.newest.clear();
-  for (const ProcessLink& link : links) guest.newest.push_back({link.hash});
-  guest.newest_since = runtime_.now();
+  if (choose_links(guest.newest, links)) guest.newest_since = runtime_.now();
 }
 
 Task<> LinkWatch::note_start(Handle& handle) {

@@ -80,6 +80,15 @@ Task<Status> HoldKeeper::clear_the_way(User& user) {
   co_return ok();
 }
 
+Task<Status> HoldKeeper::bring_forward(User& user) {
+  const GuestState& guest = user.token.guest;
+  if (lease_holder_.lease().record().ticket == guest.credential.ticket) co_return ok();
+  CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
+  if (!guest.is_holding || guest.drawn != Ticket{}) co_return ok();
+  co_return co_await lease_holder_.amend_tickets(
+      [&](LeaseRecord& next) { make_latest(next, guest.credential.ticket); });
+}
+
 Task<Status> HoldKeeper::keep_the_list() {
   CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
   co_return co_await lease_holder_.amend_tickets(

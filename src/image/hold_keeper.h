@@ -24,6 +24,9 @@ class HoldKeeper {
   Task<Status> clear_the_way(User& user);
   // Before a change that only grows the file or reserves space.
   Task<Status> keep_the_list();
+  // The lease shows this holder's ticket, in place of that of a guest with which it shares the
+  // disk.
+  Task<Status> bring_forward(User& user);
 
  private:
   const User* find_source(const User& user, const Credential& shown,

@@ -133,6 +133,12 @@ Task<Status> begin_hold(Handle& handle) {
   co_return begun;
 }
 
+void extend_hold(Handle& handle) {
+  if (!handle.token().guest.is_holding || handle.is_suspended()) return;
+  handle.user().has_changed = true;
+  handle.note_lease();
+}
+
 Task<Status> end_hold(Handle& handle) {
   if (handle.is_suspended() || !handle.token().guest.is_holding) co_return ok();
   const std::shared_ptr<Image> image = handle.image().shared_from_this();
@@ -175,6 +181,7 @@ Task<Status> publish(Handle& handle) {
   if (due.first == Ticket{} || due.second == LinkHashes{} || due == user.published || has_gone_on)
     co_return ok();
   const std::shared_ptr<Image> image = handle.image().shared_from_this();
+  if (guest.is_holding) CO_TRY(co_await image->hold_keeper().bring_forward(user));
   CO_TRY(co_await image->lease_holder().publish_links(due.first, due.second));
   if (!guest.is_holding || image->lease_holder().lease().record().ticket == due.first)
     user.published = due;

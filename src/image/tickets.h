@@ -32,6 +32,8 @@ void show(Handle& handle, Credential credential);
 // For a guest with no locks that boots, or has held the file before, as it opens that for writing.
 // It waits for no other holder. If that one's host is silent, the hold begins after the takeover.
 Task<Status> begin_hold(Handle& handle);
+// The hold of a guest with no locks lasts for as long as this handle too, though it only reads.
+void extend_hold(Handle& handle);
 Task<Status> end_hold(Handle& handle);  // in order, unless it has a lock
 // A holder goes on after what may have been a switchover, so it gets a new ticket. If that fails,
 // or the handle is suspended, its next change sees to it. It does nothing to any other handle.

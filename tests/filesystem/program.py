@@ -28,9 +28,9 @@ for line in sys.stdin:
 class Program:
     """Runs Python in `directory`. A step gives what it assigns to `answer`, or its error's name."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, arguments=()):
         self.process = subprocess.Popen(
-            [sys.executable, "-Bc", LOOP, directory], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+            [sys.executable, "-Bc", LOOP, directory, *arguments], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
             text=True, env={"PYTHONPATH": str(ROOT / "tests")})
 
     def begin(self, step):

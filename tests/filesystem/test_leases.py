@@ -2,23 +2,18 @@
 
 import errno
 import fcntl
-import json
 import os
 import re
 import shutil
 import signal
-import socket
-import socketserver
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from imitation import pass_to_a_target
-from lab_host import device_number
+from imitation import pass_to_a_guest, pass_to_a_target
 from mounted import (
     QEMU_FORBIDS_WRITERS, QEMU_WRITES, MiB, conflicting_lock, doomed, fails_with, opened, pattern,
     run, set_lock,
@@ -202,40 +197,50 @@ def name_successor(lab, image):
     lab.atsfs("handoff", image, "--here", "--name-only")
 
 
+def successor_of(lab, image):
+    (lease,) = lab.json("inspect", lab.url, "lease", f"/{image.relative_to(lab.hosts[0].mount)}")["records"]
+    return lease["fields"]["successor"]["number"]
+
+
+def expect_the_holder(lab, image):
+    lab.atsfs("handoff", image, "--here", "--from", "h0")
+
+
 def test_a_target_with_no_locks_opens_an_image_that_has_just_been_cut(pair, here, there):
     with opened(here / "image") as source:
-        os.ftruncate(source, 8 * MiB)
+        os.ftruncate(pass_to_a_guest(source), 8 * MiB)
         os.close(os.dup(source))  # which shows every host that size
         os.ftruncate(source, 4 * MiB)
         with opened(there / "image") as target:
+            expect_the_holder(pair, there / "image")
             pass_to_a_target(target)
-            name_successor(pair, there / "image")
             assert os.lseek(target, 0, os.SEEK_END) == 4 * MiB
             os.pwrite(target, b"arrived", 0)
 
 
 def test_a_host_cancels_only_its_own_name(pair, here, there):
-    with opened(here / "image") as source, opened(there / "image") as target:
-        os.pwrite(source, b"source", 0)
-        pass_to_a_target(target)
-        name_successor(pair, there / "image")
+    with opened(here / "image") as source, opened(there / "image") as first, opened(there / "image") as second:
+        os.pwrite(pass_to_a_guest(source), b"source", 0)
+        expect_the_holder(pair, there / "image")
         pair.atsfs("handoff", there / "image", "--here", "--cancel")
-        os.lseek(target, 0, os.SEEK_END)
+        assert not successor_of(pair, here / "image")
         with fails_with(errno.EBUSY):
-            os.pwrite(target, b"target", 0)
-        name_successor(pair, there / "image")
+            os.pwrite(pass_to_a_target(first), b"target", 0)
+        expect_the_holder(pair, there / "image")
         pair.atsfs("handoff", here / "image", "--here", "--cancel")
-        os.pwrite(target, b"target", 0)
+        assert successor_of(pair, here / "image")
+        os.pwrite(pass_to_a_target(second), b"target", 0)
 
 
 @pytest.mark.parametrize("executable, option, arrives", [
     ("kvm", "-incoming", True), ("qemu-kvm", "--incoming", True), ("qemu-system-aarch64", "-incoming", True),
+    ("kvm", "-loadstate", True),
     ("kvm", "-incoming-soon", False), ("qemu-backup", "-incoming", False), ("qemu-nbd", "-incoming", False)])
 def test_a_target_is_known_by_its_executable_even_after_an_upgrade(pair, here, there, tmp_path, executable, option, arrives):
     target = "import os, sys; os.unlink(sys.executable); os.write(os.open(sys.argv[1], os.O_RDWR), b'target')"
     with opened(here / "image") as source:
-        os.pwrite(source, b"source", 0)
-        name_successor(pair, there / "image")
+        os.pwrite(pass_to_a_guest(source), b"source", 0)
+        expect_the_holder(pair, there / "image")
         run(shutil.copy(sys.executable, tmp_path / executable), "-ISc", target, there / "image", option, check=False)
     assert (here / "image").read_bytes() == (b"target" if arrives else b"source")
 
@@ -245,47 +250,6 @@ def test_the_command_that_gives_a_name_is_not_the_one_that_cancels_it(pair, here
     (here / "image").touch()
     run("strace", "-f", "-s999", "-o", tmp_path / "trace", program("atsfs"), "handoff", here / "image", "--here", "--cancel")
     assert re.findall(r'command\\":\\"(\w*handoff)', (tmp_path / "trace").read_text()) == ["cancel_handoff"]
-
-
-def test_an_older_program_cancels_a_name_by_a_field(pair, here, there):
-    with opened(here / "image") as source, opened(there / "image") as target:
-        os.pwrite(source, b"source", 0)
-        pass_to_a_target(target)
-        name_successor(pair, there / "image")
-        pair.hosts[1].call("handoff", inode=os.fstat(target).st_ino, to="h1", cancel=True, name_only=True)
-        with fails_with(errno.EBUSY):
-            os.pwrite(target, b"target", 0)
-
-
-@pytest.mark.parametrize("version, knows_the_field", [(5, False), (8, True)])
-def test_an_older_daemon_is_sent_that_field_only_if_it_knows_it(make_lab, version, knows_the_field):
-    lab = make_lab(hosts=1)
-    host, handoffs = lab.hosts[0], []
-    (host.mount / "image").touch()
-
-    class OlderDaemon(socketserver.StreamRequestHandler):
-        def handle(self):
-            request = json.loads(self.rfile.readline())
-            if request["command"] == "handoff":
-                handoffs.append((request["to"], request.get("cancel")))
-            if request["command"] in ("state", "handoff"):
-                self.wfile.write(json.dumps({"result": {"host": "h0", "saved_state_version": version}}).encode() + b"\n")
-                return
-            with socket.socket(socket.AF_UNIX) as daemon:
-                daemon.connect(f"{control}.real")
-                daemon.sendall(b'{"command": "newer"}\n')
-                self.wfile.write(daemon.makefile("rb").readline())
-
-    control = f"/run/atsfs/control/{device_number(host.mount)}"
-    os.rename(control, f"{control}.real")
-    with socketserver.UnixStreamServer(control, OlderDaemon) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            done = lab.atsfs("handoff", host.mount / "image", "--here", "--cancel", check=False)
-        finally:
-            server.shutdown()
-            os.rename(f"{control}.real", control)
-    assert (done.returncode, handoffs) == ((0, [("h0", True)]) if knows_the_field else (1, []))
 
 
 def test_a_name_lets_no_copy_overwrite_a_running_guests_disk(pair, here, there):

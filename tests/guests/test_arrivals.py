@@ -5,6 +5,7 @@ from bare_qemu import blockdev, drive
 from cast import create, peek
 from lab_host import RESTART
 from processes import wait_until
+from test_stale_guests import early_target
 
 styles = pytest.mark.parametrize("style", [drive, blockdev])
 
@@ -24,7 +25,7 @@ def test_a_guest_that_connects_while_reads_fail_is_judged_all_the_same(cast, is_
     lab, here, there = two_paths(cast)
     host, is_patient = lab.hosts[1], meanwhile != "its wait ends"
     lab.atsfs("export", there, "--socket", host.directory / "socket", "--wait", "120s" if is_patient else "1s")
-    early = cast.program(host.directory, imports="front_end")
+    early = early_target(cast, lab, host)
     lab.san.fault("medium-error", host=host.name, op="read")
     early.begin("(disk := FrontEnd('socket', rings=0)) and None")
     wait_until(lambda: early.has_answered(0.1) or is_patient and "new guest yet" in host.log_text(), "its turn")

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from bare_qemu import blockdev
-from cast import fence, name_successor, peek
+from cast import fence, name_successor, peek, vouch
 from imitation import executable
 from lab_host import RESTART
 from mounted import MiB
@@ -41,9 +41,10 @@ def test_a_restart_as_a_guest_connects_does_not_let_it_outlast_a_later_one(cast)
     lab.atsfs("export", there, "--socket", peer.directory / "socket")
     os.truncate(here, 2048 * MiB)
     source = writing(cast.qemu(blockdev(here)))
+    vouch(lab, there, "--from", host.name)
     records = lab.json("inspect", lab.url, "xattrs", "/disk")["records"]
     stall = lab.san.fault("stall", peer.name, op="read", sectors=f"{records[0]['sector']}+{len(records)}")
-    target = cast.program(peer.directory, imports="front_end")
+    target = cast.program(peer.directory, imports="front_end", arguments=["-incoming"])
     target.begin("disk = FrontEnd('socket', rings=0)")
     lab.san.wait_until_held()
     time.sleep(1)  # an export looks at its size four times a second
@@ -52,6 +53,7 @@ def test_a_restart_as_a_guest_connects_does_not_let_it_outlast_a_later_one(cast)
     peer.start()
     assert target.answer() is None
     source.quit()
+    lab.atsfs("handoff", here, "--cancel")
     writing(cast.qemu(blockdev(here)), "B", 0).quit()
     target.do("disk.kicks = [os.eventfd(0)]; disk.connect()")
     assert not target.ask("disk.writes(b'C')") and peek(here) == b"B"

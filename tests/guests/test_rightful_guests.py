@@ -7,7 +7,7 @@ from bare_qemu import blockdev, vhost
 from cast import comes_true, create, fence, name_successor
 from mounted import MiB, run
 from processes import wait_until
-from test_stale_guests import images, migrated, wait_until_free, wait_until_held, writing
+from test_stale_guests import images, migrated, wait_until_closed, wait_until_free, wait_until_held, writing
 
 
 def test_a_qemu_that_has_yet_to_run_outlasts_a_reservation_of_space(cast):
@@ -44,7 +44,7 @@ def test_a_standby_keeps_a_shared_disk_when_the_other_guest_is_started_again(cas
     standby = cast.qemu(blockdev(here, locking="off"))
     assert standby.reads("A", MiB)
     active.quit()
-    lab.wait_for_release("disk")
+    wait_until_closed(lab.hosts[0], active)
     writing(cast.qemu(blockdev(here, locking="off")), "B")
     assert standby.reads("B", MiB) and standby.writes("C", MiB)
 
@@ -54,6 +54,7 @@ def test_a_guest_keeps_an_unwritten_shared_disk_when_one_on_another_host_is_save
     here, there = images(lab)
     lab.wait_for_release("disk")
     other, first = (cast.qemu(blockdev(here, locking="off")) for _ in range(2))
+    name_successor(lab, there)
     guest = cast.target(blockdev(there, locking="off"))
     assert first.migrates_to(guest)
     wait_until(lambda: guest.status() == "running", "the target to run", 120)

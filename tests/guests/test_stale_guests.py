@@ -66,6 +66,10 @@ def wait_until_held(lab, path, host):
     wait_until(lambda: lab.atsfs("can-migrate", path, "--from", host, check=False).returncode == 0, "the hold", 120)
 
 
+def wait_until_closed(host, qemu):
+    wait_until(lambda: not list(host.run_directory.glob(f"guests/{qemu.process.pid}-*")), "its close", 120)
+
+
 def migrated(cast, lab, source, disk, path):
     """Its target, which has written."""
     name_successor(lab, path)
@@ -491,6 +495,7 @@ def test_the_target_of_a_failed_migration_cannot_write_although_its_source_had_n
         first = cast.qemu(way(there, locking="off"))
         source = arrived(cast, lab, first, way(here, locking="off"), here)
         first.quit()
+        wait_until_held(lab, there, "h0")
     else:
         source = cast.qemu(way(here, locking="off"))
     name_successor(lab, there)
@@ -526,10 +531,13 @@ def test_but_a_guest_that_never_writes_keeps_its_disk_through_failures_and_migra
     assert guest.migrates_to(left_over)
     guest.qmp("cont")
     first.quit()
-    wait_until_free(lab, here)
-    assert not left_over.writes("C", MiB) and guest.reads("\0", 0)
+    wait_until_held(lab, here, "h1")
+    assert_is_refused(left_over, third)
+    assert guest.reads("\0", 0)
     last = cast.target(way(here, locking="off"))  # it waits through the next one's arrival
-    guest = arrived(cast, lab, guest, way(third, locking="off"), third)
+    source, guest = guest, arrived(cast, lab, guest, way(third, locking="off"), third)
+    source.quit()
+    wait_until_held(lab, here, "h2")
     name_successor(lab, here)
     assert guest.migrates_to(last)
     wait_until(lambda: last.status() == "running", "the target to run", 120)
@@ -682,7 +690,7 @@ def test_a_guest_keeps_its_disk_when_one_that_may_only_read_it_is_saved(cast, lo
     reader = cast.qemu(blockdev(here if where == "here" else there, locking=locking, more=only_reads))
     guest = arrived(cast, lab, first, blockdev(there, locking="off"), there)
     first.quit()
-    wait_until_free(lab, here)
+    wait_until_held(lab, here, "h1")
     assert not reader.qmp("migrate", uri="exec:cat >/dev/null")
     wait_until(lambda: reader.status() == "postmigrate", "the save", 120)
     assert not reader.qmp("cont")
@@ -697,7 +705,7 @@ def test_a_source_that_began_under_a_writer_does_not_overwrite_its_target_on_one
     source = cast.qemu(disk)
     assert source.reads("A", MiB)
     earlier.quit()
-    lab.wait_for_release("disk")
+    wait_until_closed(lab.hosts[0], earlier)
     target = cast.target(disk)
     assert source.migrates_to(target)
     wait_until(lambda: target.status() == "running", "the target to run", 60)
@@ -1039,22 +1047,32 @@ def test_the_first_of_two_targets_is_refused_although_its_guest_had_no_driver(ca
     assert verdict(first.export) != "serving"
 
 
+def early_target(cast, lab, host):
+    """A program with -incoming, for which that host has a ticket that is good so far."""
+    image = host.mount / "disk"
+    guest = cast.qemu(blockdev(image))
+    ticket = lab.atsfs("ticket", image).stdout.strip()
+    guest.quit()
+    lab.wait_for_release("disk")
+    vouch(lab, image, "--ticket", ticket)
+    return cast.program(host.directory, imports="front_end", arguments=["-incoming"])
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_qemu_that_connected_before_the_first_claim_is_refused_after_a_write(cast, is_restarted):
+def test_a_target_that_connected_before_the_first_claim_is_refused_after_a_write(cast, is_restarted):
     lab = cast.lab()
     host, peer = lab.hosts
     for each, image in zip(lab.hosts, images(lab)):
         lab.atsfs("export", image, "--socket", each.directory / "socket")
     wait_until_free(lab, peer.mount / "disk")
-    early = cast.qemu(vhost(peer.directory / "socket"), "-S")
-    assert early.status() == "prelaunch"
+    early = early_target(cast, lab, peer).do("disk = FrontEnd('socket', rings=0)")
     source = cast.program(host.directory, imports="front_end").do("disk = FrontEnd('socket')")
     assert source.ask("disk.writes(b'A')")
     source.process.kill()
     wait_until_free(lab, peer.mount / "disk")
     if is_restarted:
         peer.kill_daemon(RESTART).start()
-    early.qmp("cont")
+    early.do("disk.kicks = [os.eventfd(0)]; disk.connect()")
     assert verdict(lambda: peer.call("exports")[0]) == "refused"
 
 

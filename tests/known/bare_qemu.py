@@ -79,18 +79,18 @@ class BareQemu:
     def status(self):
         return self.qmp("query-status").get("status", "ended")
 
-    def _request(self, request):
+    def request(self, request):
         seen = self._output.stat().st_size
         line = f'qemu-io -d /machine/peripheral/disk/virtio-backend "{request}"'
         return str(self.qmp("human-monitor-command", **{"command-line": line})) + self._output.read_text()[seen:]
 
     def writes(self, letter, offset):
         """Whether it could write and flush 4 KiB of that letter."""
-        said = self._request(f"write -P {ord(letter)} {offset} 4k") + self._request("flush")
+        said = self.request(f"write -P {ord(letter)} {offset} 4k") + self.request("flush")
         return "wrote 4096" in said and "failed" not in said
 
     def reads(self, letter, offset):
-        said = self._request(f"read -P {ord(letter)} {offset} 4k")
+        said = self.request(f"read -P {ord(letter)} {offset} 4k")
         return "read 4096" in said and "failed" not in said
 
     def migrates_to(self, target, uri=None):

@@ -50,9 +50,9 @@ class Cast(contextlib.ExitStack):
         self._labs.append(self._make_lab(hosts=hosts, size=size, **options))
         return self._labs[-1]
 
-    def program(self, directory, name=None, user=None, imports=None):
+    def program(self, directory, name=None, user=None, imports=None, arguments=()):
         """It ends with the test, and so do its children."""
-        program = Program(directory)
+        program = Program(directory, arguments)
         self.callback(program.process.wait, 120)
         self.callback(program.process.kill)
         self.callback(kill_group, program.process)
