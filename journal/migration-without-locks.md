@@ -2,7 +2,7 @@
 
 **Result.** A named successor's first change asks for the image in its lease record, and the source, which reads that record every
 20 ms, lets go for good. The first write takes 34 ms at 1 ms (41 at most, in 20), and an image with no name costs nothing. This
-holds.
+holds, but [tickets](tickets.md) now decide who may ask.
 
 ## The problem
 

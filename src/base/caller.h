@@ -35,10 +35,15 @@ class Caller {
  public:
   Caller() = default;  // root
   // `find_privileges` is called at most once, and only if the answer depends on them.
-  Caller(uint32_t user, uint32_t group, std::function<Privileges()> find_privileges)
-      : user_(user), group_(group), find_privileges_(std::move(find_privileges)) {}
+  Caller(uint32_t user, uint32_t group, std::function<Privileges()> find_privileges,
+         std::function<int32_t()> find_process = {})
+      : user_(user),
+        group_(group),
+        find_privileges_(std::move(find_privileges)),
+        find_process_(std::move(find_process)) {}
 
   bool is_trusted() const;
+  bool is_process(int32_t id) const { return id != 0 && find_process_ && find_process_() == id; }
 
   Status check_access(const Ownership& file, FileKind kind, uint32_t rights) const;
   Status check_change(const Ownership& file, FileKind kind, const AttributeChanges& changes) const;
@@ -55,6 +60,7 @@ class Caller {
 
   uint32_t user_ = 0, group_ = 0;
   std::function<Privileges()> find_privileges_;
+  std::function<int32_t()> find_process_;
   mutable std::optional<Privileges> privileges_;
 };
 

@@ -142,7 +142,8 @@ Task<Result<Opening*>> Request::open(Marks marks, uint32_t rights) const {
 // The owner and mode that an export with an owner shows never change, so the kernel is right.
 Caller Request::caller() const {
   if (connection.terms.owner) return {};
-  return {header.uid, header.gid, std::bind_front(privileges_of, pid_t(header.pid), header.uid)};
+  return {header.uid, header.gid, std::bind_front(privileges_of, pid_t(header.pid), header.uid),
+          [thread = pid_t(header.pid)] { return process_of(thread).id; }};
 }
 
 Task<Program> Request::identify_caller(int flags) const {

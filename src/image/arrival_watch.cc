@@ -6,7 +6,7 @@
 namespace atsfs {
 namespace {
 
-constexpr Duration look_period = 100ms;
+constexpr Duration look_period = 100ms, wait_for_an_arrival = 2s;
 
 bool is_waiting(const User& user) {
   const GuestState& guest = user.token.guest;
@@ -28,6 +28,18 @@ bool ArrivalWatch::is_worth_waiting(const LeaseRecord& lease, const LeaseContext
   if (is_being_written(lease, context.registry))
     return context.registry.has_missed_a_beat(lease.writer);
   return is_unreleased(lease);
+}
+
+Task<Status> ArrivalWatch::outwait(LeaseContext& context, FileId file, LeaseRecord lease,
+                                   Incarnation next) {
+  const Duration deadline = context.deadline(wait_for_an_arrival);
+  while (may_be_about_to_hold(lease, context) && successor_of(lease, context) != next &&
+         !context.has_passed(deadline) && guard("next_name_waits_for_an_arrival")) {
+    CO_TRY(co_await context.session.sleep(look_period));
+    CO_ASSIGN(const FileRecords records, co_await read_file(context.session, file));
+    lease = records.lease;
+  }
+  co_return ok();
 }
 
 void ArrivalWatch::start_if_due() {

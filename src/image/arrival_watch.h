@@ -20,6 +20,9 @@ class ArrivalWatch {
   void start_if_due();
   // What keeps a guest that boots from its hold will end by itself, and is no running guest.
   static bool is_worth_waiting(const LeaseRecord& lease, const LeaseContext& context);
+  // Before `next` is named in place of a host whose watch may be about to take the file.
+  static Task<Status> outwait(LeaseContext& context, FileId file, LeaseRecord lease,
+                              Incarnation next);
 
  private:
   Task<> run(std::shared_ptr<Image> owner);

@@ -122,14 +122,19 @@ Task<Status> begin_hold(Handle& handle) {
   const std::shared_ptr<Image> image = handle.image().shared_from_this();
   User& user = handle.user();
   const Status begun = co_await image->begin_hold(user);
-  const bool is_owed =
-      failed_with(begun, Code::busy) &&
-      user.token.guest.credential.kind == Credential::Kind::needless &&
-      ArrivalWatch::is_worth_waiting(image->lease_holder().lease().record(), image->context());
-  if (is_owed) {
-    image->lease_holder().holds().amend(user, [](GuestState& next) { next.owes_its_hold = true; });
-    image->watch_for_arrivals();
-  }
+  if (!failed_with(begun, Code::busy) ||
+      user.token.guest.credential.kind != Credential::Kind::needless)
+    co_return begun;
+  const LeaseRecord& lease = image->lease_holder().lease().record();
+  // It runs all the same, and remembers what it reads.
+  const bool boots_beside_a_writer =
+      user.token.program == Program::guest && is_being_written(lease, image->context().registry);
+  image->lease_holder().holds().amend(user, [&](GuestState& next) {
+    if (boots_beside_a_writer && next.credential.tenure == Tenure{})
+      next.credential.tenure = lease.tenure;
+    next.owes_its_hold = ArrivalWatch::is_worth_waiting(lease, image->context());
+  });
+  image->watch_for_arrivals();
   co_return begun;
 }
 

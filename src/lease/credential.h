@@ -22,7 +22,7 @@ struct Credential {
 
   Kind kind = Kind::no_guest;
   Ticket ticket;
-  Tenure tenure;
+  Tenure tenure;  // or, if it needs none, of the writer beside which it booted without a lock
   uint32_t handoffs = 0;
   bool is_heard = false;  // this host has seen a holder of the file alive, in `history`
   uint64_t history = 0;

@@ -92,6 +92,11 @@ bool may_have_arrived_unseen(const LeaseRecord& lease, const LeaseContext& conte
          guard("name_is_not_replaced_under_its_guest");
 }
 
+bool may_be_about_to_hold(const LeaseRecord& lease, const LeaseContext& context) {
+  return lease.is_name_only && !lease.was_free_when_named && !lease.is_locked &&
+         !lease.taken_back && !is_unreleased(lease) && successor_of(lease, context);
+}
+
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
                                       const LeaseContext& context, const Claimant& claimant) {
   const Registry& registry = context.registry;

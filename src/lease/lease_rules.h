@@ -70,6 +70,8 @@ bool is_kept_from_reader(const LeaseRecord& lease, const LeaseContext& context,
                          const Claimant& claimant);
 // The guest may run on the named host already, and another name would shut it out.
 bool may_have_arrived_unseen(const LeaseRecord& lease, const LeaseContext& context);
+// Likewise, but its source has just ended, so its host is about to begin its hold.
+bool may_be_about_to_hold(const LeaseRecord& lease, const LeaseContext& context);
 std::optional<Obstacle> find_obstacle(const LeaseRecord& lease, Purpose purpose,
                                       const LeaseContext& context, const Claimant& claimant);
 std::optional<Obstacle> find_other_reader(const LeaseRecord& lease, const Registry& registry,

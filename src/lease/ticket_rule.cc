@@ -93,7 +93,11 @@ Error explain(Ruling ruling) {
 Proof proof_of(const GuestState& guest, const LeaseRecord& lease, Tenure written_in,
                uint64_t history) {
   const Credential& shown = guest.credential;
-  if (!shown.names_a_hold() && !shown.is_missing()) return Proof::needless;
+  if (!shown.names_a_hold() && !shown.is_missing()) {
+    const bool is_overtaken = shown.tenure != Tenure{} && written_in > shown.tenure &&
+                              guard("guest_without_a_hold_follows_one_writer");
+    return is_overtaken ? Proof::bad : Proof::needless;
+  }
   // Only a claim that was admitted can have put it there.
   if (guest.drawn != Ticket{} && guest.drawn != shown.ticket && guest.drawn == lease.ticket)
     return Proof::good;

@@ -118,7 +118,7 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
     CO_ASSIGN(auto seen, co_await index_.resolve(to));
     if (seen && seen->id == move.file) co_return Tried::again;
     if (seen) {
-      CO_ASSIGN(bool held, co_await hold_outgoing(attempt, *seen, move.kind));
+      CO_ASSIGN(bool held, co_await hold_outgoing(attempt, *seen, move.kind, move.caller));
       if (!held) co_return Tried::again;
     }
   }
@@ -158,7 +158,7 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
                                              FileKind kind, CommitNote* note,
                                              const Caller& caller) {
   CO_ASSIGN(Named seen, co_await index_.lookup(directory, name));
-  CO_ASSIGN(bool held, co_await hold_outgoing(attempt, seen, kind));
+  CO_ASSIGN(bool held, co_await hold_outgoing(attempt, seen, kind, caller));
   if (!held) co_return Tried::again;
   CO_ASSIGN(NameEntry entry, co_await lock(attempt, index_.name_of(directory, name)));
   CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
@@ -192,13 +192,14 @@ Task<Result<NameEntry>> NameChanges::lock(Attempt& attempt, Name name, FileIndex
 }
 
 // False if the file has gone meanwhile, or has lost that name.
-Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& named, FileKind kind) {
+Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& named, FileKind kind,
+                                              const Caller& caller) {
   ATSFS_ASSERT(!attempt.outgoing && !has_locked_a_name(attempt));
   if (named.inode.kind != kind) {
     co_return kind == FileKind::directory ? fail(not_a_directory())
                                           : fail(Code::is_directory, "a directory");
   }
-  CO_TRY(co_await outwait_guests(named.id));
+  CO_TRY(co_await outwait_guests(named.id, caller));
   attempt.outgoing = std::make_unique<Handle>(images_.get(named.id));
   Status status =
       co_await attempt.outgoing->image().hold_for_removal(attempt.outgoing->user(), kind);
@@ -215,12 +216,13 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
 }
 
 // Its lease keeps other hosts from deleting a running guest's file, but not its own.
-Task<Status> NameChanges::outwait_guests(FileId file) {
+Task<Status> NameChanges::outwait_guests(FileId file, const Caller& caller) {
   const std::shared_ptr<Image> image = images_.find(file);
   if (!image || !guard("running_guests_file_is_not_removed")) co_return ok();
   for (const Duration deadline = context_.deadline(wait_for_a_guests_end);;) {
     const auto guest = std::ranges::find_if(image->users(), is_used_by_a_guest);
-    if (guest == image->users().end()) co_return ok();
+    // QEMU unlinks a temporary overlay once it has opened that.
+    if (guest == image->users().end() || caller.is_process(guest->token.process.id)) co_return ok();
     if (context_.has_passed(deadline)) {
       co_return fail(Code::busy,
                      "a guest on this host, process {}, is using this file; end it first",

@@ -62,8 +62,9 @@ class NameChanges {
 
   bool has_locked_a_name(const Attempt& attempt) const;
   Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {});
-  Task<Result<bool>> hold_outgoing(Attempt& attempt, const Named& named, FileKind kind);
-  Task<Status> outwait_guests(FileId file);
+  Task<Result<bool>> hold_outgoing(Attempt& attempt, const Named& named, FileKind kind,
+                                   const Caller& caller);
+  Task<Status> outwait_guests(FileId file, const Caller& caller);
   Task<Status> check_removal(const Caller& caller, const Named& named);
   Task<Status> check_move(const Move& move, const std::optional<Named>& source,
                           const std::optional<Named>& replaced);

@@ -413,9 +413,10 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
   if (!successor && !host.empty()) {
     co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", host);
   }
+  const Incarnation named = successor ? successor->incarnation() : Incarnation{};
+  if (named) CO_TRY(co_await ArrivalWatch::outwait(parts_->context, file, records.lease, named));
   const std::shared_ptr<Image> image = parts_->images.get(file);
-  co_return co_await image->hand_off(successor ? successor->incarnation() : Incarnation{},
-                                     mode == HandoffMode::release);
+  co_return co_await image->hand_off(named, mode == HandoffMode::release);
 }
 
 void Volume::hurry() { parts_->context.is_hurried = true; }

@@ -62,3 +62,13 @@ def test_a_running_guests_disk_and_template_are_not_removed_on_its_own_host(cast
         assert guest.writes("B", MiB)
     disk.unlink()
     other.rename(template)
+
+
+def test_a_guest_may_remove_its_own_temporary_overlay(cast, monkeypatch):
+    mount = cast.lab(hosts=1).hosts[0].mount
+    run("qemu-img", "create", "-q", "-f", "raw", mount / "disk", "16M")
+    (mount / "tmp").mkdir()
+    monkeypatch.setenv("TMPDIR", str(mount / "tmp"))
+    with BareQemu([*drive(mount / "disk"), "-snapshot"]) as guest:
+        assert guest.writes("A", MiB)
+        assert os.listdir(mount / "tmp") == []

@@ -173,6 +173,28 @@ SCENARIO(a_disk_is_first_written_in_its_second_migration) {
   }
 }
 
+SCENARIO(the_next_name_lets_an_idle_guest_begin_its_hold_first) {
+  Fleet fleet(seed);
+  Qemu &first = fleet.boot(0, Locking::off), &second = fleet.start_target(1, first);
+  fleet.switch_over(first, second);
+  fleet.quit(first);
+  fleet.must(fleet.cluster.volume(2).handoff(fleet.image, "h2", HandoffMode::name_only));
+  fleet.require_runs(second);
+  fleet.end();
+}
+
+SCENARIO(a_guest_that_booted_beside_another_is_refused_after_a_third) {
+  Fleet fleet(seed);
+  Qemu& first = fleet.boot(0, Locking::off);
+  Qemu& second = fleet.start(1, Locking::off, Credential::needless());
+  require(!fleet.cluster.run(tickets::begin_hold(*second.disk)), "P4", "two hosts hold the image");
+  fleet.cluster.run_for(1s);
+  fleet.quit(first);
+  fleet.quit(fleet.boot(2, Locking::off));
+  fleet.require_refused(second);
+  fleet.end();
+}
+
 SCENARIO(a_waiting_target_leaves_its_source_to_be_resumed) {
   Fleet fleet(seed);
   Qemu &source = fleet.boot(0, Locking::off), &target = fleet.start_target(1, source);
