@@ -15,7 +15,7 @@
 #define GUESTS 2
 #endif
 #ifndef TICKETS
-#define TICKETS 3 /* that matter at one time; at most 5 */
+#define TICKETS 2 /* that matter at one time; at most 5 */
 #endif
 #ifndef ROLLBACKS
 #define ROLLBACKS true

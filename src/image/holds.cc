@@ -190,6 +190,7 @@ void Holds::record(LeaseRecord& lease, Tenure written_in) const {
   for (const GuestState& guest : ended_) {
     if (guard("ended_hold_is_entered"))
       enter_ticket(lease, guest.credential.ticket, guest.shares, written_in);
+    if (guest.shares) carry_list_forward(lease, written_in);  // which another host can rely on
     if (guest.links == LinkHashes{}) continue;
     lease.ticket = guest.credential.ticket;
     lease.links = guest.links;

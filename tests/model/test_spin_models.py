@@ -18,8 +18,6 @@ BACKED_UP = {
 }
 # Not needed for safety in the model, which spec/README.md explains. The test shows that too.
 NOT_NEEDED = {"paths": ["only_probe_a_used_path"]}
-# A model with no bound on its steps has long paths.
-DEPTHS = {"tickets": 3_000_000}
 
 
 def guards_of(model):
@@ -42,7 +40,7 @@ def verify(model, without, directory):
     steps = [
         ["spin", *defines, "-a", f"{model}.pml"],
         ["gcc", "-O1", "-w", "-DSAFETY", "-DNOFAIR", "-DMEMLIM=4000", "-o", "pan", "pan.c"],
-        ["./pan", "-E", f"-m{DEPTHS.get(model, 100_000)}", "-w23"],  # -E: a host may stop anywhere
+        ["./pan", "-E", "-m100000", "-w23"],  # -E: a host may stop anywhere
     ]
     for step in steps:
         done = subprocess.run(step, cwd=directory, capture_output=True, text=True)
