@@ -9,14 +9,14 @@ constexpr size_t max_claimants = 100'000;
 constexpr ptrdiff_t max_bad_pages_of_a_kind = 8;
 
 template <typename Page>
-void note_page(const MapPage<Page>& page, LogicalBlock first, std::array<Block, 2> map_blocks,
-               FileCensus& file) {
+void note_page(const MapPage<Page>& page, std::optional<LogicalBlock> first,
+               std::array<Block, 2> map_blocks, FileCensus& file) {
   file.journal_is_ahead |= page.journal_is_ahead;
   if (page.mirror != Mirror::intact &&
       std::ranges::count(file.bad_pages, page.mirror, &FileCensus::BadPage::mirror) <
           max_bad_pages_of_a_kind) {
-    file.bad_pages.push_back(
-        {page.address.copies[page.spare_copy], page.mirror, page.version, first, map_blocks});
+    file.bad_pages.push_back({page.address.copies[page.spare_copy], page.mirror, page.version,
+                              Page::title, first, map_blocks});
   }
 }
 
@@ -73,24 +73,68 @@ Task<Status> Census::read_map(FileId file, bool has_root, Records records, FileC
   CO_ASSIGN(const auto root, co_await read_root(reader_, file, has_root, records));
   note_page(root, {}, {}, result);
   result.root_version = root.version;
-  result.map_blocks = root.page.map_block_count();
-  result.recorded = {root.page.live_blocks, root.page.discarded_blocks, root.page.mapped_end};
+  result.recorded = {root.page.live_blocks, root.page.discarded_blocks, root.page.mapped_end,
+                     root.page.newest_epoch};
   count(file.index, root.page.entries, {}, result);
 
   for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
-    const std::array blocks{root.page.map_blocks[map_block_of(first_leaf(stretch), 0)],
-                            root.page.map_blocks[map_block_of(first_leaf(stretch), 1)]};
-    for (Block block : blocks) {
-      if (block != Block{}) count(block, {file.index}, result);
-    }
-    if (!mapped.covers(blocks[0]) || !mapped.covers(blocks[1])) continue;
+    const std::array blocks = root.page.blocks_of(stretch);
+    if (!count_pair(file.index, blocks, result)) continue;
     CO_ASSIGN(const auto leaves, co_await read_leaves(reader_, root, stretch, records));
     for (const Leaf& leaf : leaves) {
       note_page(leaf, first_logical(leaf.index), blocks, result);
       count(file.index, leaf.page.entries, first_logical(leaf.index), result);
     }
   }
+  co_return co_await read_planes(root, records, result);
+}
+
+Task<Status> Census::read_planes(const Root& root, Records records, FileCensus& result) {
+  const std::array index_blocks = root.page.index_blocks;
+  if (!count_pair(root.page.file.index, index_blocks, result)) co_return ok();
+  if (root.page.has_table) {
+    CO_ASSIGN(const auto table, co_await read_snapshot_table(reader_, root));
+    note_page(table, {}, index_blocks, result);
+  }
+  CO_ASSIGN(const auto headers, co_await read_headers(reader_, root, records));
+  for (const Header& header : headers) note_page(header, {}, index_blocks, result);
+  for (uint32_t stretch = 0; stretch < max_wide_stretches; ++stretch) {
+    CO_TRY(co_await read_wide_stretch(headers, stretch, records, result));
+  }
   co_return ok();
+}
+
+Task<Status> Census::read_wide_stretch(std::span<const Header> headers, uint32_t stretch,
+                                       Records records, FileCensus& result) {
+  std::set<std::pair<LogicalBlock, Epoch>> versions;
+  for (const Header& header : headers) {
+    const FileIndex file = header.page.file.index;
+    const std::array blocks = header.page.blocks_of(stretch);
+    if (!count_pair(file, blocks, result)) continue;
+    CO_ASSIGN(const auto leaves, co_await read_leaves(reader_, header, stretch, records));
+    for (const auto& leaf : leaves) {
+      const LogicalBlock first = first_wide_logical(leaf.index);
+      note_page(leaf, first, blocks, result);
+      for (uint32_t offset = 0; offset < wide_leaf_entries; ++offset) {
+        const WideEntry& wide = leaf.page.entries[offset];
+        if (wide.is_empty()) continue;
+        result.counted.add(wide, first + offset);
+        if (!versions.emplace(first + offset, wide.epoch).second)
+          result.epoch_twice_at = first + offset;
+        if (!wide.entry.is_hole()) count(wide.entry.block(), {file, first + offset}, result);
+      }
+    }
+  }
+  co_return ok();
+}
+
+bool Census::count_pair(FileIndex file, std::array<Block, 2> blocks, FileCensus& result) {
+  for (Block block : blocks) {
+    if (block == Block{}) continue;
+    ++result.map_blocks;
+    count(block, {file}, result);
+  }
+  return mapped.covers(blocks[0]) && mapped.covers(blocks[1]);
 }
 
 void Census::count(FileIndex file, std::span<const MapEntry> entries, LogicalBlock first,

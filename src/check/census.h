@@ -24,16 +24,18 @@ struct FileCensus {
     Sector address;
     Mirror mirror;
     uint64_t version = 0;
-    LogicalBlock first;  // 0 for the root
-    std::array<Block, 2> map_blocks;
+    const char* title;
+    std::optional<LogicalBlock> first;  // of a leaf
+    std::array<Block, 2> map_blocks;    // that hold it; none for the root
   };
 
   uint64_t root_version = 0;
   EntryCounts recorded, counted;
-  uint32_t map_blocks = 0;
+  uint32_t map_blocks = 0;  // of all planes, and the index blocks
   bool journal_is_ahead = false;
   std::vector<BadPage> bad_pages;  // at most a few of each kind
   std::optional<Block> block_past_the_end;
+  std::optional<LogicalBlock> epoch_twice_at;  // a MiB with two versions of one epoch
 
   bool has(Mirror mirror) const;
 };
@@ -65,6 +67,11 @@ class Census {
 
  private:
   Task<Status> read_map(FileId file, bool has_root, Records records, FileCensus& result);
+  Task<Status> read_planes(const Root& root, Records records, FileCensus& result);
+  Task<Status> read_wide_stretch(std::span<const Header> headers, uint32_t stretch, Records records,
+                                 FileCensus& result);
+  // Counts a pair of map or index blocks, and returns whether their pages can be read.
+  bool count_pair(FileIndex file, std::array<Block, 2> blocks, FileCensus& result);
   void count(FileIndex file, std::span<const MapEntry> entries, LogicalBlock first,
              FileCensus& result);
   void count(Block block, Claimant claimant, FileCensus& result);

@@ -6,9 +6,8 @@ namespace atsfs::check {
 namespace {
 
 void judge_page(const FileCensus::BadPage& page, const std::string& path, Findings& findings) {
-  const std::string what = page.map_blocks[0] == Block{}
-                               ? fmt::format("the root page of {}", path)
-                               : fmt::format("the map page of {} from MiB {}", path, page.first);
+  std::string what = fmt::format("the {} of {}", page.title, path);
+  if (page.first) what += fmt::format(" from MiB {}", *page.first);
   const uint64_t sector = page.address.value;
   if (page.mirror == Mirror::lost) {
     findings.add({Problem::damaged_map, sector}, "{} is damaged in both copies (sector {})", what,
@@ -35,6 +34,13 @@ void judge_counters(FileIndex index, const FileCensus& file, const std::string& 
   } else if (counted.live_end > recorded.live_end) {
     findings.add(suspicion, "{} maps a block at MiB {}, past the end that its root page records",
                  path, counted.live_end.value - 1);
+  } else if (counted.newest_epoch > recorded.newest_epoch) {
+    findings.add(suspicion, "{} has a version of epoch {}, later than its root page records", path,
+                 counted.newest_epoch);
+  }
+  if (file.epoch_twice_at) {
+    findings.add({Problem::damaged_map, index.value, file.root_version},
+                 "{} has two versions of one epoch at MiB {}", path, *file.epoch_twice_at);
   }
 }
 

@@ -31,6 +31,7 @@ struct Turn {
   Task<Status> free_briefly(TidyTurn::Release release);
   Task<Status> free_large_batch();
   Task<Result<Tidied>> remove_orphan();
+  Task<Result<Tidied>> commit_frees(std::span<const JournalRecord> frees);
 };
 
 Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
@@ -108,33 +109,42 @@ Task<Status> Turn::free_large_batch() {
 }
 
 Task<Result<Tidied>> Turn::remove_orphan() {
-  const auto map_blocks = image.content()->root().map_blocks;
-  if (image.content()->root().live_blocks != 0) {
+  const std::shared_ptr<Content> content = image.content();
+  if (content->root().live_blocks != 0) {
     co_return fail(Code::damaged, "its map and its count of blocks disagree; run 'atsfs check'");
   }
+  CO_ASSIGN(const auto map_blocks, co_await content->discards().frees_of_map_blocks());
+  const std::vector<JournalRecord> index_blocks = content->discards().frees_of_index_blocks();
   // A replay must not write to leaves in a block that has been reused.
-  if (image.content()->root().map_block_count() > 0) CO_TRY(co_await tidy_turn.renew());
+  if (!map_blocks.empty()) CO_TRY(co_await tidy_turn.renew());
+  CO_ASSIGN(Tidied outcome, co_await commit_frees(map_blocks));
+  if (outcome == Tidied::done && !index_blocks.empty()) {
+    // Those frees have changed the planes' headers, which a replay must not write either.
+    if (guard("index_blocks_freed_in_new_tenure")) CO_TRY(co_await tidy_turn.renew());
+    CO_ASSIGN(outcome, co_await commit_frees(index_blocks));
+  }
+  if (outcome == Tidied::done) CO_TRY(co_await tidy_turn.destroy());
+  co_return outcome;
+}
 
-  bool blocked = false;
-  for (uint32_t index = 0; index < max_map_blocks; ++index) {
-    if (map_blocks[index] == Block{}) continue;
-    const RegionIndex home = image.context().geometry().region_of(map_blocks[index]);
+Task<Result<Tidied>> Turn::commit_frees(std::span<const JournalRecord> frees) {
+  Tidied outcome = Tidied::done;
+  for (const JournalRecord& record : frees) {
+    const RegionIndex home = image.context().geometry().region_of(record.block);
     CO_ASSIGN(RegionPointer region, co_await freeing.regions.borrow(home));
     if (!region) {
-      blocked = true;
+      outcome = Tidied::blocked;
       note_wanted(job, home);
       continue;
     }
     Status status = fail(Code::not_ready, "the lease was released");
     if (auto pass = tidy_turn.step()) {
-      status = co_await (*pass)->discards().free_map_block(index, *region);
+      status = co_await (*pass)->discards().commit_free(record, *region);
     }
     CO_TRY(co_await freeing.regions.give_back(std::move(region)));
     CO_TRY(status);
   }
-  if (blocked) co_return Tidied::blocked;
-  CO_TRY(co_await tidy_turn.destroy());
-  co_return Tidied::done;
+  co_return outcome;
 }
 
 // A writer that died took the time of its last writes with it. This needs no lease, and counts as a

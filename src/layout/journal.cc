@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/hooks.h"
+#include "layout/snapshot_table.h"
 
 namespace atsfs {
 namespace {
@@ -17,6 +18,37 @@ bool has_unknown_change(std::span<const uint8_t> bytes) {
   Decoder{bytes.subspan(envelope_bytes)}(page);
   return std::ranges::any_of(page.records,
                              [](auto& record) { return record.change > last_change; });
+}
+
+bool is_valid_in_a_wide_plane(const JournalRecord& record, const Geometry& geometry) {
+  if (record.plane.value > max_planes || record.logical >= wide_end) return false;
+  const bool has_block = geometry.is_data_block(record.block);
+  const bool has_no_block = record.block == Block{};
+  const bool has_epoch = record.value > 0 && record.value <= last_epoch.value;
+  const PageRun pages = record.pages();
+  switch (record.change) {
+    case Change::map:
+    case Change::revive:
+    case Change::free:
+      return has_epoch && has_block;
+    case Change::discard:
+      return has_epoch && has_block && record.count == 1;
+    case Change::add_map_block:
+    case Change::free_map_block:
+      return has_block && record.count < 2;
+    case Change::open:
+      return has_epoch && pages.is_valid() && (has_block || (has_no_block && !pages.is_empty()));
+    case Change::own:
+      return has_epoch && pages.is_valid() && (has_block || has_no_block);
+    case Change::drop:
+      return has_epoch && (has_block || has_no_block);
+    case Change::resize:
+    case Change::touch:
+    case Change::add_index_block:
+    case Change::free_index_block:
+      return false;
+  }
+  return false;
 }
 
 }  // namespace
@@ -92,6 +124,7 @@ JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& 
 
 bool JournalRecord::is_valid(const Geometry& geometry) const {
   if (file.value >= geometry.files || logical >= logical_end) return false;
+  if (is_wide()) return is_valid_in_a_wide_plane(*this, geometry);
   switch (change) {
     case Change::map:
     case Change::revive:
@@ -106,14 +139,27 @@ bool JournalRecord::is_valid(const Geometry& geometry) const {
       return value <= max_file_bytes;
     case Change::touch:
       return true;
+    case Change::add_index_block:
+    case Change::free_index_block:
+      return geometry.is_data_block(block) && count < 2;
+    case Change::drop:
+      return geometry.is_data_block(block) && value == 0;
+    case Change::open:
+    case Change::own:
+      return false;
   }
   return false;
 }
 
 int JournalRecord::used_change() const {
-  if (change == Change::map || change == Change::add_map_block) return 1;
-  if (change == Change::free || change == Change::free_map_block) return -1;
-  return 0;
+  using enum Change;
+  if (block == Block{}) return 0;
+  if (change == map || change == add_map_block || change == add_index_block || change == open) {
+    return 1;
+  }
+  return change == free || change == free_map_block || change == free_index_block || change == drop
+             ? -1
+             : 0;
 }
 
 bool JournalPage::is_valid(const Geometry& geometry) const {

@@ -13,12 +13,15 @@
 #include <vector>
 
 #include "layout/envelope.h"
-#include "layout/pages.h"
+#include "layout/planes.h"
 
 namespace atsfs {
 
 // A record has a file half and, where it names a region tenure, a region half. Replay applies each
 // half only while that object's claim still shows the same incarnation and tenure.
+//
+// A record about an entry of a wide plane has that version's epoch as its `value`. There a
+// `discard` is of one entry, names its `block`, and makes its mask whole.
 enum class Change : uint8_t {
   map,             // the hole at `logical` becomes `block`, which becomes used
   add_map_block,   // `block` becomes used, and holds copy `count` of the leaves around `logical`
@@ -28,12 +31,21 @@ enum class Change : uint8_t {
   free_map_block,  // that map block becomes free
   resize,          // the size becomes `value`
   touch,           // this tenure's first change, at wall time `value`
+
+  // With Feature::snapshots.
+  add_index_block,   // `block` becomes used, and is index block `count`
+  free_index_block,  // that index block becomes free
+  open,  // the empty entry at `logical` becomes a version with pages(), and `block` or none
+  own,   // pages() join the mask of the version at `logical`, which has the live `block` or none
+  drop,  // the version at `logical` goes, and its live `block`, if it has one, becomes free
+  // 13 and 14 are kept for a promise of pages whose data is on its way, and for its withdrawal.
 };
-inline constexpr Change last_change = Change::touch;
+inline constexpr Change last_change = Change::drop;
 
 struct JournalRecord {
   Change change = Change::map;
   FileIndex file;
+  Plane plane;
   Tenure file_tenure;
   LogicalBlock logical;
   uint32_t count = 0;
@@ -42,8 +54,11 @@ struct JournalRecord {
   uint64_t value = 0;
 
   static void fields(auto& codec, auto& self) {
-    codec(self.change, self.file, self.file_tenure, self.logical, self.count, self.block,
-          self.region_tenure, self.value);
+    // The plane has the top byte of the file's four.
+    auto file = std::bit_cast<std::array<uint8_t, 4>>(self.file);
+    codec(self.change, file[0], file[1], file[2], self.plane, self.file_tenure, self.logical,
+          self.count, self.block, self.region_tenure, self.value);
+    if constexpr (requires { self.file = {}; }) self.file = std::bit_cast<FileIndex>(file);
   }
   // Says that the file's map has all of its earlier records, and that its lease may since have gone
   // to another host. To an older atsfs it is an empty discard, of a tenure that no lease ever has.
@@ -54,8 +69,15 @@ struct JournalRecord {
   bool is_valid(const Geometry& geometry) const;
   // +1 if it takes `block` from its region, -1 if it gives it back, else 0.
   int used_change() const;
-  // For the two changes of a map block: its place in RootPage::map_blocks.
-  uint32_t map_block_index() const { return map_block_of(leaf_of(logical), count); }
+  bool is_wide() const { return plane != Plane{}; }
+  // For the two changes of a map block: its place in Stretches::map_blocks.
+  uint32_t map_block_index() const {
+    return map_block_of(is_wide() ? wide_leaf_of(logical) : leaf_of(logical), count);
+  }
+  Epoch epoch() const { return {uint32_t(value)}; }
+  // For `open` and `own`, whose `count` holds a run of pages.
+  PageRun pages() const { return {count & 0xFFFF, count >> 16}; }
+  static uint32_t count_of(PageRun pages) { return pages.first | pages.end << 16; }
 };
 
 inline constexpr size_t records_per_page = 122;

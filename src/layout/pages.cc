@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "layout/planes.h"
+#include "layout/snapshot_table.h"
 
 namespace atsfs {
 namespace {
 
 bool entries_are_valid(std::span<const MapEntry> entries, const Geometry& geometry) {
-  return std::ranges::all_of(entries, [&](MapEntry entry) {
-    return entry.is_hole() || geometry.is_data_block(entry.block());
-  });
+  return std::ranges::all_of(entries, [&](MapEntry entry) { return entry.is_valid(geometry); });
 }
 
 template <typename Page>
@@ -21,8 +21,8 @@ Result<Stamped<Page>> decode_copy(std::span<const uint8_t> bytes, const Geometry
   }
   ASSIGN(auto stamped, decode<Page>(bytes, geometry, address));
   if (stamped.stamp.version != 0 && stamped.record.file == file) return stamped;
-  // A root's place is handed down from file to file. A leaf's is not.
-  if (std::is_same_v<Page, LeafPage>) {
+  // A root's place is handed down from file to file. No other page's is.
+  if (!std::is_same_v<Page, RootPage>) {
     return fail(damaged_record(Page::title, address, "belongs to another file"));
   }
   return Stamped<Page>{.record = {.file = file}};
@@ -31,13 +31,14 @@ Result<Stamped<Page>> decode_copy(std::span<const uint8_t> bytes, const Geometry
 }  // namespace
 
 bool RootPage::is_valid(const Geometry& geometry) const {
-  for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
-    if (leaf_groups[stretch] != 0 && !has_blocks_for(first_leaf(stretch))) return false;
-  }
+  const bool is_index_valid = planes <= max_planes &&
+                              (has_index() || (planes == 0 && !has_table)) &&
+                              std::ranges::all_of(index_blocks, [&](Block block) {
+                                return block == Block{} || geometry.is_data_block(block);
+                              });
   return size <= max_file_bytes && mapped_end <= logical_end &&
-         entries_are_valid(entries, geometry) && std::ranges::all_of(map_blocks, [&](Block block) {
-           return block == Block{} || geometry.is_data_block(block);
-         });
+         entries_are_valid(entries, geometry) && Stretches::is_valid(geometry) && is_index_valid &&
+         newest_epoch <= last_epoch && origin.file.index.value < geometry.files;
 }
 
 bool LeafPage::is_valid(const Geometry& geometry) const {
@@ -47,13 +48,6 @@ bool LeafPage::is_valid(const Geometry& geometry) const {
 PageAddress root_address(const Geometry& geometry, FileIndex file) {
   Sector first = geometry.root_table + file.value * page_sectors;
   return {{first, first + geometry.files * page_sectors}};
-}
-
-PageAddress RootPage::leaf_address(LeafIndex leaf) const {
-  ATSFS_ASSERT(has_blocks_for(leaf));
-  const uint64_t offset = leaf.value % leaves_per_stretch * page_sectors;
-  return {{first_sector(map_blocks[map_block_of(leaf, 0)]) + offset,
-           first_sector(map_blocks[map_block_of(leaf, 1)]) + offset}};
 }
 
 std::optional<RootPage> latest_root(const std::array<std::span<const uint8_t>, 2>& copies,
@@ -99,9 +93,13 @@ Result<ChosenPage<Page>> choose_copy(const std::array<std::span<const uint8_t>, 
   return ChosenPage<Page>{second->record, second->stamp.version, 0};
 }
 
-template Result<ChosenPage<RootPage>> choose_copy(const std::array<std::span<const uint8_t>, 2>&,
-                                                  const Geometry&, PageAddress, FileId);
-template Result<ChosenPage<LeafPage>> choose_copy(const std::array<std::span<const uint8_t>, 2>&,
-                                                  const Geometry&, PageAddress, FileId);
+using BothCopies = const std::array<std::span<const uint8_t>, 2>&;
+template Result<ChosenPage<RootPage>> choose_copy(BothCopies, const Geometry&, PageAddress, FileId);
+template Result<ChosenPage<LeafPage>> choose_copy(BothCopies, const Geometry&, PageAddress, FileId);
+template Result<ChosenPage<PlaneHeader>> choose_copy(BothCopies, const Geometry&, PageAddress,
+                                                     FileId);
+template Result<ChosenPage<WideLeaf>> choose_copy(BothCopies, const Geometry&, PageAddress, FileId);
+template Result<ChosenPage<SnapshotTable>> choose_copy(BothCopies, const Geometry&, PageAddress,
+                                                       FileId);
 
 }  // namespace atsfs

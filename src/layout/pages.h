@@ -13,7 +13,7 @@
 #include <algorithm>
 #include <array>
 
-#include "layout/envelope.h"
+#include "layout/file.h"
 
 namespace atsfs {
 
@@ -31,10 +31,16 @@ struct MapEntry {
   bool is_discarded() const { return bits & discarded_flag; }
   bool is_live() const { return !is_hole() && !is_discarded(); }
   Block block() const { return {bits & ~discarded_flag}; }
+  bool is_valid(const Geometry& geometry) const {
+    return is_hole() || geometry.is_data_block(block());
+  }
 };
 
 using LeafIndex = Number<struct LeafIndexTag, uint32_t>;
-using LeafGroups = uint16_t;  // a bit for each group of a stretch
+using LeafGroups = uint16_t;                     // a bit for each group of a stretch
+using Plane = Number<struct PlaneTag, uint8_t>;  // 0 is this map, and planes.h has the others
+
+inline constexpr uint8_t max_planes = 250;
 
 inline constexpr uint32_t direct_entries = 256;
 inline constexpr uint32_t leaf_entries = 1000;
@@ -60,7 +66,7 @@ constexpr LeafIndex first_of_group(LeafIndex leaf) {
 constexpr LeafGroups group_bit(LeafIndex leaf) {
   return 1 << leaf.value % leaves_per_stretch / leaves_per_group;
 }
-// Its place in RootPage::map_blocks.
+// Its place in Stretches::map_blocks.
 constexpr uint32_t map_block_of(LeafIndex leaf, uint32_t copy) {
   return 2 * stretch_of(leaf) + copy;
 }
@@ -72,15 +78,60 @@ constexpr LogicalBlock page_end(LogicalBlock logical) {
 // Both copies carry the address of copies[0].
 struct PageAddress {
   std::array<Sector, 2> copies;
+
+  static PageAddress within(std::array<Block, 2> blocks, uint32_t page) {
+    ATSFS_ASSERT(blocks[0] != Block{} && blocks[1] != Block{});
+    const uint64_t offset = page * page_sectors;
+    return {{first_sector(blocks[0]) + offset, first_sector(blocks[1]) + offset}};
+  }
 };
 
-struct RootPage {
+// Where the leaves of one plane are, and which of them exist.
+template <uint32_t count>
+struct Stretches {
+  std::array<Block, size_t(2) * count> map_blocks{};
+  std::array<LeafGroups, count> leaf_groups{};  // those that exist
+
+  bool operator==(const Stretches&) const = default;
+  std::array<Block, 2> blocks_of(uint32_t stretch) const {
+    return {map_blocks[map_block_of(first_leaf(stretch), 0)],
+            map_blocks[map_block_of(first_leaf(stretch), 1)]};
+  }
+  // A crash, or a full volume, can leave a stretch with one block. It then has no leaves.
+  bool has_blocks_for(LeafIndex leaf) const {
+    return map_blocks[map_block_of(leaf, 0)] != Block{} &&
+           map_blocks[map_block_of(leaf, 1)] != Block{};
+  }
+  bool has_leaf(LeafIndex leaf) const { return leaf_groups[stretch_of(leaf)] & group_bit(leaf); }
+  void add_group_of(LeafIndex leaf) { leaf_groups[stretch_of(leaf)] |= group_bit(leaf); }
+  PageAddress leaf_address(LeafIndex leaf) const {
+    return PageAddress::within(blocks_of(stretch_of(leaf)), leaf.value % leaves_per_stretch);
+  }
+  // With it go the leaves of its stretch.
+  void drop_map_block(uint32_t index) {
+    map_blocks[index] = {};
+    leaf_groups[index / 2] = 0;
+  }
+  uint32_t map_block_count() const {
+    return 2 * count - uint32_t(std::ranges::count(map_blocks, Block{}));
+  }
+  bool is_valid(const Geometry& geometry) const {
+    for (uint32_t stretch = 0; stretch < count; ++stretch) {
+      if (leaf_groups[stretch] != 0 && !has_blocks_for(first_leaf(stretch))) return false;
+    }
+    return std::ranges::all_of(
+        map_blocks, [&](Block block) { return block == Block{} || geometry.is_data_block(block); });
+  }
+};
+
+struct RootPage : Stretches<max_stretches> {
   static constexpr Magic magic{'R', 'M', 'A', 'P'};
   static constexpr const char* title = "root page";
   static constexpr bool may_be_blank = true;
 
   FileId file;  // a root of another generation counts as blank
   uint64_t size = 0;
+  // These three count for all planes.
   uint32_t live_blocks = 0;
   uint32_t discarded_blocks = 0;
   LogicalBlock mapped_end;  // no entry from here on is live
@@ -94,32 +145,41 @@ struct RootPage {
   Tenure applied_tenure;
   Sequence applied_sequence;
   std::array<MapEntry, direct_entries> entries{};
-  std::array<Block, max_map_blocks> map_blocks{};
-  std::array<LeafGroups, max_stretches> leaf_groups{};  // those that exist
   Tenure last_writers_tenure;
 
-  // A crash, or a full volume, can leave a stretch with one block. It then has no leaves.
-  bool has_blocks_for(LeafIndex leaf) const {
-    return map_blocks[map_block_of(leaf, 0)] != Block{} &&
-           map_blocks[map_block_of(leaf, 1)] != Block{};
+  // With Feature::snapshots.
+  std::array<Block, 2> index_blocks{};  // one for each copy of the table and the planes' headers
+  uint8_t planes = 0;                   // the wide planes from 1 to this exist
+  bool has_table = false;
+  Epoch newest_epoch;  // no version has a later one
+  CloneOrigin origin;
+  bool collection_due = false;  // some versions may be garbage
+  bool is_flattening = false;
+
+  // A crash, or a full volume, can leave a file with only one. It then has no planes and no table.
+  bool has_index() const { return index_block_count() == 2; }
+  uint32_t index_block_count() const {
+    return 2 - uint32_t(std::ranges::count(index_blocks, Block{}));
   }
-  bool has_leaf(LeafIndex leaf) const { return leaf_groups[stretch_of(leaf)] & group_bit(leaf); }
-  void add_group_of(LeafIndex leaf) { leaf_groups[stretch_of(leaf)] |= group_bit(leaf); }
-  PageAddress leaf_address(LeafIndex leaf) const;
-  // With it go the leaves of its stretch.
-  void drop_map_block(uint32_t index) {
-    map_blocks[index] = {};
-    leaf_groups[index / 2] = 0;
+  // With it go the table and the planes.
+  void drop_index_block(uint32_t copy) {
+    index_blocks[copy] = {};
+    planes = 0;
+    has_table = false;
   }
-  uint32_t map_block_count() const {
-    return max_map_blocks - uint32_t(std::ranges::count(map_blocks, Block{}));
+  PageAddress table_address() const { return PageAddress::within(index_blocks, 0); }
+  PageAddress header_address(Plane plane) const {
+    return PageAddress::within(index_blocks, plane.value);
   }
+  bool has_origin() const { return origin != CloneOrigin{}; }
 
   static void fields(auto& codec, auto& self) {
     codec(self.file, self.size, self.live_blocks, self.discarded_blocks, self.mapped_end,
           self.written_at, self.write_count, self.last_writer, self.unclean, self.applied_tenure,
           self.applied_sequence, self.entries, self.map_blocks, self.leaf_groups,
           self.last_writers_tenure);
+    codec(self.index_blocks, self.planes, self.has_table, self.newest_epoch, self.origin,
+          self.collection_due, self.is_flattening);
   }
   bool is_valid(const Geometry& geometry) const;
   LogicalBlock size_in_blocks() const { return {uint32_t(divide_up(size, block_bytes))}; }
@@ -130,6 +190,7 @@ struct LeafPage {
   static constexpr const char* title = "map page";
   static constexpr bool may_be_blank = false;
   static constexpr uint64_t first_version = 1;  // of the empty leaves that a group begins with
+  using Head = RootPage;
 
   FileId file;
   std::array<MapEntry, leaf_entries> entries{};

@@ -326,7 +326,8 @@ Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
     co_return false;
   }
   reached("hole_filled_without_zeroing");
-  commit_new_block(logical, loan->block(), loan->spend(), Need::write);
+  map_->commit({.change = Change::map, .logical = logical, .block = loan->block()}, loan->spend());
+  ++context_.first_writes;
   co_return true;
 }
 
@@ -341,34 +342,15 @@ Task<Result<Location>> Content::make_live(LogicalBlock logical, Need need) {
     }
     ATSFS_ASSERT(found.is_hole());
     if (map_->has_page(logical)) co_return map_ready_block(logical, need);
-    if (!add_map_block(logical)) co_return found;
+    if (!map_->add_map_block(logical)) co_return found;
   }
 }
 
 Location Content::map_ready_block(LogicalBlock logical, Need need) {
-  HeldRegion* region = context_.pool.source();
-  if (!region) return {Location::Kind::hole};
-  const Block block = region->first_ready();
-  commit_new_block(logical, block, region, need);
-  context_.pool.note_taken();
-  return {Location::Kind::block, block, map_->last_record()};
-}
-
-bool Content::add_map_block(LogicalBlock logical) {
-  ATSFS_ASSERT(!map_->has_page(logical));
-  HeldRegion* region = context_.pool.source();
-  if (!region) return false;
-  const Block block = region->first_ready();
-  const uint32_t copy = root().map_blocks[map_block_of(leaf_of(logical), 0)] != Block{};
-  map_->commit({.change = Change::add_map_block, .logical = logical, .count = copy, .block = block},
-               region);
-  context_.pool.note_taken();
-  return true;
-}
-
-void Content::commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, Need need) {
-  map_->commit({.change = Change::map, .logical = logical, .block = block}, region);
+  const auto block = map_->commit_with_a_ready_block({.change = Change::map, .logical = logical});
+  if (!block) return {Location::Kind::hole};
   if (need == Need::write) ++context_.first_writes;
+  return {Location::Kind::block, *block, map_->last_record()};
 }
 
 Task<Status> Content::grow_to(uint64_t end) {

@@ -2,7 +2,7 @@
 // LeaseHolder to decide; each lease, and each view without one, has its own Content.
 //
 // Invariants:
-// - Data goes where JournalledMap::locate() says, or to a new block, which commit_new_block() maps.
+// - Data goes where JournalledMap::locate() says, or to a new block that is then mapped.
 // - A change is acknowledged only when the records that it depends on are on the device. So a
 //   second write into a new block cannot be acknowledged before the first one's mapping.
 // - Every command holds the range lock, so no I/O to a block is in flight once it is discarded.
@@ -120,11 +120,8 @@ class Content {
   Task<Status> scrub_before_growing(uint64_t end);
   // Gives `logical` a block. It stays a hole if the pool is dry.
   Task<Result<Location>> make_live(LogicalBlock logical, Need need);
-  // The rest go within a step that the caller has prepared. The first two take a zeroed block from
-  // the pool, unless it is dry.
+  // Within a step that the caller has prepared. It stays a hole if the pool is dry.
   Location map_ready_block(LogicalBlock logical, Need need);
-  bool add_map_block(LogicalBlock logical);
-  void commit_new_block(LogicalBlock logical, Block block, HeldRegion* region, Need need);
 
   Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
   Task<Status> extend(uint64_t end);

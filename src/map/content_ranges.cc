@@ -243,6 +243,9 @@ Task<Status> Content::discard(LogicalBlock first, LogicalBlock end, Locking lock
   co_return co_await context_.tidy_queue.announced();
 }
 
-Task<Status> Content::discard_everything() { return discard({}, logical_end, Locking::by_page); }
+Task<Status> Content::discard_everything() {
+  CO_TRY(co_await discards_.discard_wide_planes());
+  co_return co_await discard({}, logical_end, Locking::by_page);
+}
 
 }  // namespace atsfs

@@ -7,11 +7,6 @@ namespace {
 
 constexpr Duration read_ahead_pause = 2ms;
 
-bool takes_or_frees_a_block(Change change) {
-  return change == Change::map || change == Change::free || change == Change::add_map_block ||
-         change == Change::free_map_block;
-}
-
 }  // namespace
 
 JournalledMap::JournalledMap(ImageContext& context, const ChosenPage<RootPage>& root, Tenure tenure)
@@ -20,13 +15,22 @@ JournalledMap::JournalledMap(ImageContext& context, const ChosenPage<RootPage>& 
       tenure_(tenure),
       checkpointing_(context.session.runtime()) {}
 
+std::unique_lock<BriefMutex> JournalledMap::lock_for(ThreadId thread) {
+  return thread == the_core ? std::unique_lock<BriefMutex>() : std::unique_lock(mutex());
+}
+
+std::optional<MapEntry> JournalledMap::entry_with_unpublished(ThreadId thread,
+                                                              LogicalBlock logical) {
+  const std::optional<MapEntry> found = entry(thread, logical);
+  return found && tenure_ == Tenure{} ? unpublished_.over(logical, *found) : found;
+}
+
 Location JournalledMap::locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end) {
   using enum Location::Kind;
-  std::unique_lock lock(mutex_, std::defer_lock);
-  if (thread != the_core) lock.lock();
-  std::optional<MapEntry> found = end <= root().size ? entry(thread, logical) : std::nullopt;
+  const auto lock = lock_for(thread);
+  if (end > root().size) return {needs_core};
+  const std::optional<MapEntry> found = entry_with_unpublished(thread, logical);
   if (!found) return {needs_core};
-  if (tenure_ == Tenure{}) found = unpublished_.over(logical, *found);
 
   if (found->is_hole()) return {hole};
   if (!found->is_live()) return {discarded, found->block()};
@@ -36,17 +40,19 @@ Location JournalledMap::locate(ThreadId thread, Intent intent, LogicalBlock logi
   return is_settled(logical) ? Location{block, found->block()} : Location{unsettled};
 }
 
-Task<Status> JournalledMap::fetch(LogicalBlock logical) {
+Task<Status> JournalledMap::fetch(LogicalBlock logical, std::optional<Plane> plane) {
   if (is_written_to_ && !std::exchange(read_ahead_begun_, true)) {
     context_.session.background().spawn(read_ahead(shared_from_this()));
   }
-  return load(logical);
+  return plane ? load(*plane, logical) : load(logical);
 }
 
 Task<> JournalledMap::read_ahead(std::shared_ptr<JournalledMap> self) {
   auto turn = co_await context_.reading_ahead.acquire();
+  if (!co_await load_headers()) co_return;
   for (LogicalBlock page; page < root().size_in_blocks();
-       page = skip_absent_pages(page_end(page))) {
+       page = std::min(skip_absent_pages(page_end(page)),
+                       skip_absent_wide_leaves(wide_leaf_end(page)))) {
     if (is_loaded(page)) continue;
     Status status = co_await context_.session.sleep(read_ahead_pause);
     if (!status || self->retired_ || !context_.cache.has_room_to_spare()) break;
@@ -58,21 +64,23 @@ bool JournalledMap::has_room() const {
   return context_.journal.has_room() && context_.cache.has_room_for_changes();
 }
 
-Task<Status> JournalledMap::prepare_step(LogicalBlock logical) {
+Task<Status> JournalledMap::prepare_step(std::optional<LogicalBlock> logical,
+                                         std::optional<Plane> plane) {
   const Duration deadline = context_.deadline(context_.session.patience());
-  while (!can_step(logical)) {
-    if (has_room()) {
-      CO_TRY(co_await fetch(logical));
-    } else {
+  for (;;) {
+    if (!has_room()) {
       CO_TRY(co_await context_.journal.wait_for_checkpoint(deadline));
+    } else if (logical && !(plane ? is_loaded(*plane, *logical) : is_loaded(*logical))) {
+      CO_TRY(co_await fetch(*logical, plane));
+    } else {
+      co_return context_.session.alive();
     }
   }
-  co_return context_.session.alive();
 }
 
 void JournalledMap::commit(JournalRecord record, HeldRegion* region) {
   ATSFS_ASSERT(!retired_ && tenure_ != Tenure{});
-  ATSFS_ASSERT(bool(region) == takes_or_frees_a_block(record.change));
+  ATSFS_ASSERT(bool(region) == (record.used_change() != 0));
   record.file = root().file.index;
   record.file_tenure = tenure_;
   if (region) record.region_tenure = region->tenure();
@@ -80,6 +88,24 @@ void JournalledMap::commit(JournalRecord record, HeldRegion* region) {
   note_unsettled(record);
   apply(record);
   if (region) region->apply(record, last_record_);
+}
+
+std::optional<Block> JournalledMap::commit_with_a_ready_block(JournalRecord record) {
+  HeldRegion* region = context_.pool.source();
+  if (!region) return std::nullopt;
+  record.block = region->first_ready();
+  commit(record, region);
+  context_.pool.note_taken();
+  return record.block;
+}
+
+bool JournalledMap::add_map_block(LogicalBlock logical, Plane plane) {
+  ATSFS_ASSERT(!has_page(logical, plane));
+  JournalRecord record{.change = Change::add_map_block, .plane = plane, .logical = logical};
+  const uint32_t first_copy = record.map_block_index();
+  record.count = (record.is_wide() ? header(plane).map_blocks[first_copy]
+                                   : root().map_blocks[first_copy]) != Block{};
+  return commit_with_a_ready_block(record).has_value();
 }
 
 // A release does without its record sooner than wait for room that may never come.
@@ -100,13 +126,13 @@ Task<Status> JournalledMap::record_release() {
 }
 
 void JournalledMap::note_unsettled(const JournalRecord& record) {
-  std::scoped_lock lock(mutex_);
+  std::scoped_lock lock(mutex());
   while (!unsettled_.empty() && context_.journal.is_written(unsettled_.front().until)) {
     unsettled_.pop_front();
   }
   if (record.change == Change::resize) {
     unsettled_.push_back({last_record_, {uint32_t(root().size / block_bytes)}, logical_end});
-  } else if (record.change == Change::map || record.change == Change::revive) {
+  } else if (RecordEffect::of(record).leaves_a_live_block()) {
     unsettled_.push_back({last_record_, record.logical, record.logical + 1});
   }
 }
@@ -146,7 +172,7 @@ Task<Status> JournalledMap::checkpoint(std::vector<std::shared_ptr<JournalledMap
   Status status;
   if (guard("journal_before_map")) status = co_await context.journal.flush(lane);
   for (JournalledMap* map : changed) {
-    if (status) status = co_await map->write_new_groups(lane);
+    if (status) status = co_await map->write_new_pages(lane);
   }
   if (status) status = co_await write_pages(context.session, pages, lane, progress);
   for (JournalledMap* map : changed) map->finish_checkpoint(progress);

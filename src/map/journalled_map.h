@@ -8,11 +8,22 @@
 
 #include <deque>
 
+#include "layout/versions.h"
 #include "map/context.h"
 #include "map/location.h"
 #include "map/unpublished.h"
 
 namespace atsfs {
+
+struct NewVersion {
+  Plane plane;
+  Epoch epoch;    // at least 1, and no version of the file may have a later one
+  PageRun pages;  // their data must be durable; it may be empty only if there is a block
+  Block block;    // none for zeros
+};
+
+// For commit(): a `revive`, `free` or `drop` of a version, or in a wide plane a `discard` or `map`.
+JournalRecord record_about(Change change, LogicalBlock logical, const Version& version);
 
 class JournalledMap : public BlockMap, public std::enable_shared_from_this<JournalledMap> {
  public:
@@ -27,17 +38,41 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   Location locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end = 0);
 
   // Loads the page for a request that is waiting.
-  Task<Status> fetch(LogicalBlock logical);
+  Task<Status> fetch(LogicalBlock logical, std::optional<Plane> plane = {});
   // A writer that has missed a page once would miss again, and pay a round trip in a first write.
   void read_ahead_after_a_miss() { is_written_to_ = true; }
 
   bool can_step(LogicalBlock logical) const { return has_room() && is_loaded(logical); }
-  // Returns with the page loaded and room for a step, both until the next wait.
-  Task<Status> prepare_step(LogicalBlock logical = {});
+  // Returns with the pages at `logical` loaded and room for a step, both until the next wait. With
+  // a `plane`, it loads only that one's page.
+  Task<Status> prepare_step(std::optional<LogicalBlock> logical = {},
+                            std::optional<Plane> plane = {});
   void commit(JournalRecord record, HeldRegion* region = nullptr);
+  // Gives the record a zeroed block from the pool. It does nothing if the pool is dry.
+  std::optional<Block> commit_with_a_ready_block(JournalRecord record);
+  // Adds one of the two that the page lacks. False if the pool is dry.
+  bool add_map_block(LogicalBlock logical, Plane plane = {});
   Sequence last_record() const { return last_record_; }
   // Returns once every record of this file so far is on the device.
   Task<Status> written() { return context_.journal.written(last_record_); }
+
+  // journalled_versions.cc has the next seven. Only add_index_blocks() waits.
+  // Every version of that MiB, whoever sees it. Nothing if a page has to be loaded.
+  std::optional<Versions> versions(ThreadId thread, LogicalBlock logical);
+  Versions loaded_versions(LogicalBlock logical);  // on the core, after load() or prepare_step()
+  // Gives the file its two index blocks, if it lacks them. It waits for space.
+  Task<Status> add_index_blocks();
+  // In a step: finds the lowest wide plane that is empty at `logical`, and gives it its map blocks.
+  // Nothing if the pool is dry. The file must have its index blocks.
+  Result<std::optional<Plane>> make_room_for_a_version(LogicalBlock logical);
+  // In the same step. `region` is that of the version's block, if it has one.
+  Version open(LogicalBlock logical, const NewVersion& version, HeldRegion* region = nullptr);
+  // In a step: adds pages to a version in a wide plane. If it has a block, their data must be
+  // durable there. The caller sees to it that nothing but its mask has changed since it was found.
+  void own(LogicalBlock logical, const Version& version, PageRun pages);
+  // In a step: removes a version from any plane, and frees its live block in `region`. It does
+  // nothing and returns false if the version has changed in any way since it was found.
+  bool drop(LogicalBlock logical, const Version& version, HeldRegion* region = nullptr);
 
   // The maps share their flushes. Only one caller at a time may pass more than one.
   static Task<Status> checkpoint(std::vector<std::shared_ptr<JournalledMap>> maps, Lane lane);
@@ -52,6 +87,9 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
     LogicalBlock first, end;
   };
 
+  // The core is the only one to change the map, so only a worker takes the lock to read it.
+  std::unique_lock<BriefMutex> lock_for(ThreadId thread);
+  std::optional<MapEntry> entry_with_unpublished(ThreadId thread, LogicalBlock logical);
   void note_unsettled(const JournalRecord& record);
   bool is_settled(LogicalBlock logical) const;  // no unwritten record is about it
   bool has_room() const;

@@ -4,23 +4,18 @@ namespace atsfs {
 
 void Unpublished::add(std::span<const JournalRecord> records) {
   for (const JournalRecord& record : records) {
-    switch (record.change) {
-      case Change::map:
-      case Change::revive:
-        blocks_[record.logical] = record.block;
-        mapped_end_ = std::max(mapped_end_, record.logical + 1);
-        break;
-      case Change::discard:
-        add_hole(record.logical, record.logical + record.count);
-        break;
-      case Change::resize:
-        size_ = record.value;
-        break;
-      case Change::free:  // of an entry that has been a hole since its discard
-      case Change::add_map_block:
-      case Change::free_map_block:
-      case Change::touch:
-        break;
+    const RecordEffect effect = RecordEffect::of(record);
+    if (effect.size) size_ = effect.size;
+    if (effect.entries == 0) continue;
+    if (effect.leaves_a_live_block()) mapped_end_ = std::max(mapped_end_, record.logical + 1);
+    if (record.is_wide()) {
+      wide_[{record.logical, record.plane}].push_back(effect);
+      last_plane_ = std::max(last_plane_, record.plane);
+      wide_blocks_ += effect.live > 0;
+    } else if (effect.leaves_a_live_block()) {
+      blocks_[record.logical] = record.block;
+    } else if (effect.live < 0) {
+      add_hole(record.logical, record.logical + effect.entries);
     }
   }
 }
@@ -45,9 +40,18 @@ MapEntry Unpublished::over(LogicalBlock logical, MapEntry published) const {
   return after != holes_.begin() && logical < std::prev(after)->second ? MapEntry{} : published;
 }
 
+WideEntry Unpublished::over(Plane plane, LogicalBlock logical, WideEntry published) const {
+  if (const auto found = wide_.find({logical, plane}); found != wide_.end()) {
+    for (const RecordEffect& effect : found->second) published = effect.over(published);
+  }
+  return published;
+}
+
 LogicalBlock Unpublished::next_mapped(LogicalBlock first) const {
   const auto found = blocks_.lower_bound(first);
-  return found == blocks_.end() ? logical_end : found->first;
+  const auto wide = wide_.lower_bound({first, {}});
+  return std::min(found == blocks_.end() ? logical_end : found->first,
+                  wide == wide_.end() ? logical_end : wide->first.first);
 }
 
 }  // namespace atsfs

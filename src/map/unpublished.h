@@ -1,13 +1,14 @@
 // What a writer's journal adds to a file's map on the disk, for a reader on another host. No I/O.
 //
-// It needs no leaf, and has the last word on every entry that a record is about.
+// In plane 0 it needs no leaf, and has the last word on every entry that a record is about. In a
+// wide plane it lays the records over the leaf's entry, which may be older or newer than they are.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <span>
 
-#include "layout/journal.h"
+#include "map/record_effect.h"
 
 namespace atsfs {
 
@@ -18,11 +19,14 @@ class Unpublished {
   std::optional<uint64_t> size() const { return size_; }
   // The entry at `logical`, where the disk has `published`.
   MapEntry over(LogicalBlock logical, MapEntry published) const;
+  WideEntry over(Plane plane, LogicalBlock logical, WideEntry published) const;
+  Plane last_plane() const { return last_plane_; }  // the root may not count it yet
   // It has given a block at some time, and nothing from mapped_end() on.
   bool has_mapped() const { return mapped_end_ != LogicalBlock{}; }
   LogicalBlock mapped_end() const { return mapped_end_; }
-  size_t live_blocks() const { return blocks_.size(); }  // the disk's map may have some of them
-  // Or logical_end.
+  // The disk's map may have some of them.
+  size_t live_blocks() const { return blocks_.size() + wide_blocks_; }
+  // The next MiB from `first` on to which it may give data in some plane, or logical_end.
   LogicalBlock next_mapped(LogicalBlock first) const;
 
  private:
@@ -32,6 +36,9 @@ class Unpublished {
   LogicalBlock mapped_end_;
   std::map<LogicalBlock, Block> blocks_;        // these outrank the holes
   std::map<LogicalBlock, LogicalBlock> holes_;  // from first to end; none overlap
+  std::map<std::pair<LogicalBlock, Plane>, std::vector<RecordEffect>> wide_;
+  Plane last_plane_;
+  size_t wide_blocks_ = 0;
 };
 
 }  // namespace atsfs

@@ -67,7 +67,7 @@ void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
     ++dirty_count_;
   }
   last_change_ = end;
-  if (record.change == Change::free_map_block) last_map_free_ = end;
+  if (!taken && record.change != Change::free) last_map_free_ = end;
 }
 
 std::vector<uint32_t> OwnedRegion::begin_batch(uint32_t limit, const BlockBitmap* among) {

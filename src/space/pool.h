@@ -40,6 +40,7 @@ class Pool {
 
   uint64_t ready_blocks() const;
   PoolCounters counters() const;
+  Regions& regions() { return regions_; }
   const Filler& filler() const { return filler_; }
   uint64_t zeroing_bytes_per_second() const;  // of the array, or 0 if this host has not seen it
 

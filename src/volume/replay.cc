@@ -99,29 +99,78 @@ Task<Status> replay_region(HostSession& session, Incarnation victim, RegionIndex
 // Unless the victim is known to hold the file, its map may only be found to lack nothing.
 enum class Holder { the_victim, unknown };
 
+// What a map held before the replay, wherever a record falls.
+class EarlierMap {
+ public:
+  // Before the record is applied.
+  void note(BlockMap& map, const JournalRecord& record) {
+    if (record.is_wide()) headers_.try_emplace(record.plane, map.header(record.plane));
+    if (RecordEffect::of(record).entries == 0) return;
+    if (record.is_wide()) {
+      versions_.try_emplace({record.plane, record.logical},
+                            map.wide_entry(the_core, record.plane, record.logical));
+      return;
+    }
+    const LogicalBlock first =
+        is_direct(record.logical) ? LogicalBlock{} : first_logical(leaf_of(record.logical));
+    const std::span<const MapEntry> entries = map.entries(first);
+    pages_.try_emplace(first, entries.begin(), entries.end());
+  }
+
+  bool is_same_as(BlockMap& map) const {
+    bool is_same = true;
+    for (const auto& [first, entries] : pages_) {
+      is_same &= std::ranges::equal(entries, map.entries(first));
+    }
+    for (const auto& [plane, header] : headers_) is_same &= header == map.header(plane);
+    for (const auto& [place, entry] : versions_) {
+      is_same &= entry == map.wide_entry(the_core, place.first, place.second);
+    }
+    return is_same;
+  }
+
+ private:
+  std::map<LogicalBlock, std::vector<MapEntry>> pages_;
+  std::map<Plane, Stretches<max_wide_stretches>> headers_;
+  std::map<std::pair<Plane, LogicalBlock>, std::optional<WideEntry>> versions_;
+};
+
+// Whether the header and the leaf that the record changes have blocks to be written to.
+bool has_place_for(const BlockMap& map, const JournalRecord& record) {
+  if (record.is_wide() && !map.root().has_index()) return false;
+  return RecordEffect::of(record).entries == 0 || map.has_page(record.logical, record.plane);
+}
+
+// No host writes such a journal, since it frees index blocks in a tenure of their own.
+bool changes_planes_and_frees_their_index(const Records& records) {
+  return std::ranges::any_of(records, &JournalRecord::is_wide, &SequencedRecord::record) &&
+         std::ranges::any_of(records, [](const SequencedRecord& entry) {
+           return entry.record.change == Change::free_index_block;
+         });
+}
+
 Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPage<RootPage>& root,
                         Tenure tenure, const Records& records, Holder holder) {
   ATSFS_ASSERT(!records.empty());
   ATSFS_ASSERT(std::ranges::is_sorted(records, {}, &SequencedRecord::sequence));
+  if (changes_planes_and_frees_their_index(records)) {
+    co_return fail(Code::damaged, "the journal changes a plane and also frees its index block");
+  }
   MapCache cache(0);
   BlockMap map(session, cache, root);
-  std::map<LogicalBlock, std::vector<MapEntry>> pages_before;
+  EarlierMap earlier;
   for (const auto& [sequence, record] : records) {
-    if (BlockMap::changes_entries(record)) {
-      if (!map.has_page(record.logical)) {
-        co_return fail(Code::damaged, "the journal names a map page that does not exist");
-      }
-      CO_TRY(co_await map.load(record.logical, Lane::recovery));
-      if (holder == Holder::unknown) {
-        const LogicalBlock first =
-            is_direct(record.logical) ? LogicalBlock{} : first_logical(leaf_of(record.logical));
-        const std::span<const MapEntry> entries = map.entries(first);
-        pages_before.try_emplace(first, entries.begin(), entries.end());
-      }
+    if (record.is_wide()) CO_TRY(co_await map.load_headers(Lane::recovery));
+    if (!has_place_for(map, record)) {
+      co_return fail(Code::damaged, "the journal names a map page that does not exist");
     }
+    if (RecordEffect::of(record).entries > 0) {
+      CO_TRY(co_await map.load(record.plane, record.logical, Lane::recovery));
+    }
+    if (holder == Holder::unknown) earlier.note(map, record);
     const bool in_root = root.page.applied_tenure == tenure &&
                          sequence < root.page.applied_sequence && guard("replay_counts_once");
-    map.apply(record, in_root);
+    map.replay(record, in_root);
     if (record.change == Change::touch) {
       map.amend_root().last_writer = victim;
       map.amend_root().last_writers_tenure = tenure;
@@ -129,14 +178,12 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPa
   }
   // A leaf with no map block would be written to block 0, over the superblock.
   for (const auto& [sequence, record] : records) {
-    if (BlockMap::changes_entries(record) && !map.has_page(record.logical)) {
+    if (!has_place_for(map, record)) {
       co_return fail(Code::damaged, "the journal changes a map page and also frees it");
     }
   }
-  for (const auto& [first, entries] : pages_before) {
-    if (!std::ranges::equal(entries, map.entries(first))) {
-      co_return fail(Code::damaged, "a map lacks records, and its lease is destroyed");
-    }
+  if (!earlier.is_same_as(map)) {
+    co_return fail(Code::damaged, "a map lacks records, and its lease is destroyed");
   }
   if (holder == Holder::unknown) co_return ok();
   Sequence end = records.back().sequence + 1;
@@ -144,7 +191,7 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPa
   std::function<Sequence()> applied = [end] { return end; };
   std::vector<PageWrite> pages;
   co_await map.begin_checkpoint(tenure, std::move(applied), pages);
-  CO_TRY(co_await map.write_new_groups(Lane::recovery));
+  CO_TRY(co_await map.write_new_pages(Lane::recovery));
   PagesWritten progress;
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }

@@ -86,8 +86,7 @@ class Scene : public sim::SimulatedCluster {
 
  private:
   template <typename R>
-  static constexpr size_t bytes_of =
-      std::is_same_v<R, RootPage> || std::is_same_v<R, LeafPage> ? page_bytes : sector_bytes;
+  static constexpr size_t bytes_of = requires { R::file; } ? page_bytes : sector_bytes;
   template <typename R>
   Stamped<R> stamped(Sector address) {
     Bytes bytes(bytes_of<R>);

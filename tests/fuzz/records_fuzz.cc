@@ -6,6 +6,7 @@
 #include "layout/journal.h"
 #include "layout/locks.h"
 #include "layout/region.h"
+#include "layout/snapshot_request.h"
 #include "layout/superblock.h"
 
 namespace atsfs::fuzz {
@@ -36,10 +37,22 @@ void decode_as(std::span<const uint8_t> body) {
   }
 }
 
+void decode_as_request(std::span<const uint8_t> body) {
+  const std::string value(body.begin(), body.end());
+  (void)check::request_json(body);
+  if (const auto request = decode_request(value, geometry)) {
+    ATSFS_ASSERT(encode_request(*request, geometry) == value);
+    ATSFS_ASSERT(fits_in_sector(XattrRecord{.xattrs = {{request_xattr, value}}}));
+  }
+}
+
 constexpr std::array decoders{
-    decode_as<Superblock>,   decode_as<SlotRecord>,  decode_as<EventRecord>, decode_as<JournalPage>,
-    decode_as<RegionRecord>, decode_as<LeaseRecord>, decode_as<InodeRecord>, decode_as<XattrRecord>,
-    decode_as<BucketRecord>, decode_as<RootPage>,    decode_as<LeafPage>,    decode_as<LockRecord>};
+    decode_as<Superblock>,  decode_as<SlotRecord>,   decode_as<EventRecord>,
+    decode_as<JournalPage>, decode_as<RegionRecord>, decode_as<LeaseRecord>,
+    decode_as<InodeRecord>, decode_as<XattrRecord>,  decode_as<BucketRecord>,
+    decode_as<RootPage>,    decode_as<LeafPage>,     decode_as<LockRecord>,
+    decode_as<PlaneHeader>, decode_as<WideLeaf>,     decode_as<SnapshotTable>,
+    decode_as_request};
 
 }  // namespace
 }  // namespace atsfs::fuzz

@@ -33,7 +33,8 @@ void choose(MapPage<Page>& result, Copies copies, const Geometry& geometry, File
 
 bool changes_entries(Change change) {
   return change == Change::map || change == Change::revive || change == Change::discard ||
-         change == Change::free;
+         change == Change::free || change == Change::open || change == Change::own ||
+         change == Change::drop;
 }
 
 void apply_to_entries(const JournalRecord& record, std::span<MapEntry> page, LogicalBlock first) {
@@ -43,12 +44,40 @@ void apply_to_entries(const JournalRecord& record, std::span<MapEntry> page, Log
       if (entry.is_live()) entry = MapEntry::discarded(entry.block());
     }
   } else {
-    entries[0] = record.change == Change::free ? MapEntry{} : MapEntry::live(record.block);
+    entries[0] = record.used_change() < 0 ? MapEntry{} : MapEntry::live(record.block);
+  }
+}
+
+// A record changes a version only if it finds that as it was, so that no mask is ever widened.
+void apply_to_version(const JournalRecord& record, WideEntry& version) {
+  const MapEntry live = MapEntry::live(record.block), discarded = MapEntry::discarded(record.block);
+  auto turn = [&](MapEntry from, MapEntry to, PageRun pages = {}) {
+    if (version.epoch != record.epoch() || version.entry != from) return;
+    version = {to, version.epoch, version.mask | PageMask::of(pages)};
+  };
+  if (record.change == Change::open) version = {live, record.epoch(), PageMask::of(record.pages())};
+  if (record.change == Change::drop) version = {};
+  if (record.change == Change::own) turn(live, live, record.pages());
+  if (record.change == Change::map) turn({}, live);
+  if (record.change == Change::discard) turn(live, discarded, PageRun::whole());
+  if (record.change == Change::revive) turn(discarded, live);
+  if (record.change == Change::free) turn(discarded, {});
+}
+
+void apply_to_header(const JournalRecord& record, PlaneHeader& header) {
+  if (record.change == Change::add_map_block) {
+    header.map_blocks[record.map_block_index()] = record.block;
+  } else if (record.change == Change::free_map_block) {
+    header.drop_map_block(record.map_block_index());
+  } else if (header.has_blocks_for(wide_leaf_of(record.logical))) {
+    header.add_group_of(wide_leaf_of(record.logical));
   }
 }
 
 void apply_to_root(const JournalRecord& record, RootPage& root) {
-  if (changes_entries(record.change) && is_direct(record.logical)) {
+  if (record.is_wide()) {
+    if (root.has_index()) root.planes = std::max(root.planes, record.plane.value);
+  } else if (changes_entries(record.change) && is_direct(record.logical)) {
     apply_to_entries(record, root.entries, {});
   } else if (changes_entries(record.change) && root.has_blocks_for(leaf_of(record.logical))) {
     root.add_group_of(leaf_of(record.logical));
@@ -62,17 +91,31 @@ void apply_to_root(const JournalRecord& record, RootPage& root) {
       root.mapped_end = std::max(root.mapped_end, record.logical + 1);
       return;
     case Change::discard:
-      root.live_blocks -= record.value;
-      root.discarded_blocks += record.value;
+      root.live_blocks -= record.is_wide() ? 1 : record.value;
+      root.discarded_blocks += record.is_wide() ? 1 : record.value;
       return;
     case Change::free:
       --root.discarded_blocks;
       return;
     case Change::add_map_block:
-      root.map_blocks[record.map_block_index()] = record.block;
+      if (!record.is_wide()) root.map_blocks[record.map_block_index()] = record.block;
       return;
     case Change::free_map_block:
-      root.drop_map_block(record.map_block_index());
+      if (!record.is_wide()) root.drop_map_block(record.map_block_index());
+      return;
+    case Change::add_index_block:
+      root.index_blocks[record.count] = record.block;
+      return;
+    case Change::free_index_block:
+      root.drop_index_block(record.count);
+      return;
+    case Change::open:
+      root.newest_epoch = std::max(root.newest_epoch, record.epoch());
+      if (record.block != Block{}) root.mapped_end = std::max(root.mapped_end, record.logical + 1);
+      [[fallthrough]];
+    case Change::own:
+    case Change::drop:
+      root.live_blocks += record.used_change();
       return;
     case Change::resize:
       root.size = record.value;
@@ -85,23 +128,57 @@ void apply_to_root(const JournalRecord& record, RootPage& root) {
   }
 }
 
-// Fills in `leaves`, which are neighbours on the disk.
-Task<Status> read_run(const Reader& reader, FileId file, std::span<Leaf> leaves) {
-  Bytes first(leaves.size() * page_bytes), second(first.size());
+// Fills in `pages`, which are neighbours on the disk.
+template <typename Found>
+Task<Status> read_run(const Reader& reader, FileId file, std::span<Found> pages) {
+  Bytes first(pages.size() * page_bytes), second(first.size());
   for (int read = 0; read < max_reads; ++read) {
-    CO_TRY(co_await read_sectors(reader.device(), leaves[0].address.copies[0], first));
-    CO_TRY(co_await read_sectors(reader.device(), leaves[0].address.copies[1], second));
-    for (size_t at = 0; Leaf & leaf : leaves) {
+    CO_TRY(co_await read_sectors(reader.device(), pages[0].address.copies[0], first));
+    CO_TRY(co_await read_sectors(reader.device(), pages[0].address.copies[1], second));
+    for (size_t at = 0; Found & page : pages) {
       const Copies copies{std::span(first).subspan(at, page_bytes),
                           std::span(second).subspan(at, page_bytes)};
-      if (read == 0 || leaf.mirror == Mirror::lost) {
-        choose<LeafPage>(leaf, copies, reader.geometry(), file);
-      }
+      if (read == 0 || page.mirror == Mirror::lost) choose(page, copies, reader.geometry(), file);
       at += page_bytes;
     }
-    if (std::ranges::count(leaves, Mirror::lost, &Leaf::mirror) == 0) break;
+    if (std::ranges::count(pages, Mirror::lost, &Found::mirror) == 0) break;
   }
   co_return ok();
+}
+
+// The leaves that a root or a header names in one stretch, as the disk has them.
+template <typename Page, typename Head>
+Task<Result<std::vector<LeafOf<Page>>>> read_stored_leaves(const Reader& reader, const Head& head,
+                                                           uint32_t stretch) {
+  std::vector<LeafOf<Page>> leaves;
+  leaves.reserve(std::popcount(head.page.leaf_groups[stretch]) * leaves_per_group);
+  for (LeafIndex index = first_leaf(stretch); index < first_leaf(stretch + 1); ++index) {
+    if (!head.page.has_leaf(index)) continue;
+    LeafOf<Page>& leaf = leaves.emplace_back();
+    leaf.page.file = head.page.file;
+    leaf.index = index;
+    leaf.address = head.page.leaf_address(index);
+    leaf.journal_is_ahead = leaf.is_new = !(head.stored_groups[stretch] & group_bit(index));
+  }
+  for (auto first = leaves.begin(); first != leaves.end();) {
+    auto end = std::next(first);
+    while (end != leaves.end() && end->is_new == first->is_new &&
+           end->index == first->index + (end - first)) {
+      ++end;
+    }
+    if (!first->is_new) CO_TRY(co_await read_run(reader, head.page.file, std::span(first, end)));
+    first = end;
+  }
+  co_return leaves;
+}
+
+// The page of the leaf that a record is about to change, or null if that does not exist.
+template <typename Page>
+Page* page_to_change(std::vector<LeafOf<Page>>& leaves, LeafIndex index) {
+  const auto leaf = std::ranges::lower_bound(leaves, index, {}, &LeafOf<Page>::index);
+  if (leaf == leaves.end() || leaf->index != index) return nullptr;
+  leaf->journal_is_ahead = true;
+  return &leaf->page;
 }
 
 Task<Status> add_spoilt_roots(const Reader& reader, int copy, FileIndex first, uint32_t count,
@@ -142,6 +219,7 @@ Task<Result<Root>> read_root(const Reader& reader, FileId file, bool must_exist,
     root.mirror = Mirror::degraded;
   }
   root.stored_groups = root.page.leaf_groups;
+  root.stored_planes = root.page.planes;
   for (const auto& [sequence, record] : records) {
     if (record.file_tenure == root.page.applied_tenure && sequence < root.page.applied_sequence) {
       continue;
@@ -178,34 +256,55 @@ Task<Result<std::set<FileIndex>>> find_spoilt_roots(const Reader& reader, int co
 
 Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const Root& root,
                                             uint32_t stretch, Records records) {
-  std::vector<Leaf> leaves;
-  leaves.reserve(std::popcount(root.page.leaf_groups[stretch]) * leaves_per_group);
-  for (LeafIndex index = first_leaf(stretch); index < first_leaf(stretch + 1); ++index) {
-    if (!root.page.has_leaf(index)) continue;
-    Leaf& leaf = leaves.emplace_back();
-    leaf.page.file = root.page.file;
-    leaf.index = index;
-    leaf.address = root.page.leaf_address(index);
-    leaf.journal_is_ahead = leaf.is_new = !(root.stored_groups[stretch] & group_bit(index));
-  }
-  for (auto first = leaves.begin(); first != leaves.end();) {
-    auto end = std::next(first);
-    while (end != leaves.end() && end->is_new == first->is_new &&
-           end->index == first->index + (end - first)) {
-      ++end;
-    }
-    if (!first->is_new) CO_TRY(co_await read_run(reader, root.page.file, {first, end}));
-    first = end;
-  }
-
+  CO_ASSIGN(auto leaves, co_await read_stored_leaves<LeafPage>(reader, root, stretch));
   for (const auto& [sequence, record] : records) {
-    if (!changes_entries(record.change) || is_direct(record.logical)) continue;
-    auto leaf = std::ranges::lower_bound(leaves, leaf_of(record.logical), {}, &Leaf::index);
-    if (leaf == leaves.end() || leaf->index != leaf_of(record.logical)) continue;
-    apply_to_entries(record, leaf->page.entries, first_logical(leaf->index));
-    leaf->journal_is_ahead = true;
+    if (!changes_entries(record.change) || record.is_wide() || is_direct(record.logical)) continue;
+    const LeafIndex index = leaf_of(record.logical);
+    if (LeafPage* page = page_to_change(leaves, index)) {
+      apply_to_entries(record, page->entries, first_logical(index));
+    }
   }
   co_return leaves;
+}
+
+Task<Result<std::vector<LeafOf<WideLeaf>>>> read_leaves(const Reader& reader, const Header& header,
+                                                        uint32_t stretch, Records records) {
+  CO_ASSIGN(auto leaves, co_await read_stored_leaves<WideLeaf>(reader, header, stretch));
+  for (const auto& [sequence, record] : records) {
+    if (!changes_entries(record.change) || record.plane != header.plane) continue;
+    if (WideLeaf* page = page_to_change(leaves, wide_leaf_of(record.logical))) {
+      apply_to_version(record, page->entries[record.logical.value % wide_leaf_entries]);
+    }
+  }
+  co_return leaves;
+}
+
+Task<Result<std::vector<Header>>> read_headers(const Reader& reader, const Root& root,
+                                               Records records) {
+  std::vector<Header> headers(root.page.planes);
+  for (Plane plane; Header & header : headers) {
+    header.plane = ++plane;
+    header.page.file = root.page.file;
+    header.address = root.page.header_address(plane);
+    header.journal_is_ahead = header.is_new = plane.value > root.stored_planes;
+  }
+  const auto stored = std::span(headers).first(std::min(root.stored_planes, root.page.planes));
+  if (!stored.empty()) CO_TRY(co_await read_run(reader, root.page.file, stored));
+  for (Header& header : stored) header.stored_groups = header.page.leaf_groups;
+  for (const auto& [sequence, record] : records) {
+    if (!record.is_wide() || record.plane.value > headers.size()) continue;
+    Header& header = headers[record.plane.value - 1];
+    apply_to_header(record, header.page);
+    header.journal_is_ahead = true;
+  }
+  co_return headers;
+}
+
+Task<Result<MapPage<SnapshotTable>>> read_snapshot_table(const Reader& reader, const Root& root) {
+  ATSFS_ASSERT(root.page.has_table);
+  MapPage<SnapshotTable> table{.address = root.page.table_address()};
+  CO_TRY(co_await read_run(reader, root.page.file, std::span(&table, 1)));
+  co_return table;
 }
 
 void EntryCounts::add(std::span<const MapEntry> entries, LogicalBlock first) {
@@ -215,6 +314,11 @@ void EntryCounts::add(std::span<const MapEntry> entries, LogicalBlock first) {
   }
   auto last = std::find_if(entries.rbegin(), entries.rend(), std::mem_fn(&MapEntry::is_live));
   if (last != entries.rend()) live_end = std::max(live_end, first + (entries.rend() - last));
+}
+
+void EntryCounts::add(const WideEntry& wide, LogicalBlock logical) {
+  add(std::span(&wide.entry, 1), logical);
+  newest_epoch = std::max(newest_epoch, wide.epoch);
 }
 
 }  // namespace atsfs::check

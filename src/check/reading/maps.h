@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "check/reading/journals.h"
-#include "layout/pages.h"
+#include "layout/planes.h"
+#include "layout/snapshot_table.h"
 
 namespace atsfs::check {
 
@@ -20,16 +21,25 @@ struct MapPage {
   uint8_t spare_copy = 0;
   Mirror mirror = Mirror::intact;
   bool journal_is_ahead = false;
-};
-
-struct Leaf : MapPage<LeafPage> {
-  LeafIndex index;
-  // Its group exists only by the journal, so what its place holds means nothing.
+  // A leaf or a header that exists only by the journal, so what its place holds means nothing.
   bool is_new = false;
 };
 
+template <typename Page>
+struct LeafOf : MapPage<Page> {
+  LeafIndex index;
+};
+using Leaf = LeafOf<LeafPage>;
+
 struct Root : MapPage<RootPage> {
-  decltype(RootPage::leaf_groups) stored_groups{};  // before the journal's records
+  // Both are as they were before the journal's records.
+  decltype(RootPage::leaf_groups) stored_groups{};
+  uint8_t stored_planes = 0;
+};
+
+struct Header : MapPage<PlaneHeader> {
+  Plane plane;
+  decltype(PlaneHeader::leaf_groups) stored_groups{};  // before the journal's records
 };
 
 // `must_exist` is the lease's `has_root`, as read beforehand.
@@ -44,14 +54,24 @@ Task<Result<std::set<FileIndex>>> find_spoilt_roots(const Reader& reader, int co
 // The leaves that exist in one stretch.
 Task<Result<std::vector<Leaf>>> read_leaves(const Reader& reader, const Root& root,
                                             uint32_t stretch, Records records);
+Task<Result<std::vector<LeafOf<WideLeaf>>>> read_leaves(const Reader& reader, const Header& header,
+                                                        uint32_t stretch, Records records);
+
+// Of every wide plane, in order.
+Task<Result<std::vector<Header>>> read_headers(const Reader& reader, const Root& root,
+                                               Records records);
+// The root must say that there is one.
+Task<Result<MapPage<SnapshotTable>>> read_snapshot_table(const Reader& reader, const Root& root);
 
 // What a root page's counters should say.
 struct EntryCounts {
   uint32_t live = 0;
   uint32_t discarded = 0;
   LogicalBlock live_end;
+  Epoch newest_epoch;
 
   void add(std::span<const MapEntry> entries, LogicalBlock first);
+  void add(const WideEntry& wide, LogicalBlock logical);
 };
 
 }  // namespace atsfs::check

@@ -11,7 +11,7 @@
 namespace atsfs::check {
 
 // In this order, a repair that stops anywhere loses nothing that the next one needs. A file is
-// moved to lost+found before its lost page is healed, a leaf is written before a root names it,
+// moved to lost+found before its lost page is healed, a page is written before another names it,
 // and a journal is given up last.
 enum class Stage { outranked, names, new_leaves, spare_copies, other_copies, claims, slots };
 
@@ -41,11 +41,12 @@ class Plan {
     stages_[size_t(Stage::other_copies)][page.address.copies[1 - page.spare_copy]] = bytes;
   }
 
-  void put(const Leaf& leaf) {
-    if (!leaf.is_new) return put<LeafPage>(leaf);
+  template <typename Page>
+  void put_leaf_or_header(const MapPage<Page>& page) {
+    if (!page.is_new) return put(page);
     Bytes bytes(page_bytes);
-    encode(leaf.page, geometry_, leaf.address.copies[0], {LeafPage::first_version}, bytes);
-    for (Sector copy : leaf.address.copies) stages_[size_t(Stage::new_leaves)][copy] = bytes;
+    encode(page.page, geometry_, page.address.copies[0], {Page::first_version}, bytes);
+    for (Sector copy : page.address.copies) stages_[size_t(Stage::new_leaves)][copy] = bytes;
   }
 
   // False if that copy of a page is to be written anyway.

@@ -163,20 +163,119 @@ class MapPlanner {
     return has_data;
   }
 
-  // True if the page must be written.
+  // Each of the next five returns whether the page must be written.
   template <typename Page>
-  bool mend(FileFate& file, MapPage<Page>& page, LogicalBlock first, EntryCounts& counts) {
-    bool changed = page.journal_is_ahead || page.mirror != Mirror::intact;
+  static bool mend_copies(FileFate& file, const MapPage<Page>& page) {
     file.lost_data |= page.mirror == Mirror::lost || page.mirror == Mirror::disagrees;
-    for (MapEntry& entry : page.page.entries) {
-      // Any host may have zeroed it, or lent it to another file.
-      file.lost_data |= entry.is_live() && marked_free_.contains(entry.block());
-      if (entry.is_hole() || claim(file, entry.block(), entry.is_live())) continue;
-      entry = {};
+    return page.journal_is_ahead || page.mirror != Mirror::intact;
+  }
+
+  bool mend_entry(FileFate& file, MapEntry& entry) {
+    // Any host may have zeroed it, or lent it to another file.
+    file.lost_data |= entry.is_live() && marked_free_.contains(entry.block());
+    if (entry.is_hole() || claim(file, entry.block(), entry.is_live())) return false;
+    entry = {};
+    return true;
+  }
+
+  template <uint32_t count>
+  bool mend_map_blocks(FileFate& file, Stretches<count>& stretches) {
+    bool changed = false;
+    for (uint32_t index = 0; index < stretches.map_blocks.size(); ++index) {
+      const Block map_block = stretches.map_blocks[index];
+      if (map_block == Block{} || claim(file, map_block, true)) continue;
+      stretches.drop_map_block(index);
       changed = true;
     }
+    return changed;
+  }
+
+  bool mend_index_blocks(FileFate& file, RootPage& root) {
+    bool changed = false;
+    for (uint32_t copy : {0, 1}) {
+      if (root.index_blocks[copy] == Block{} || claim(file, root.index_blocks[copy], true))
+        continue;
+      root.drop_index_block(copy);
+      changed = true;
+    }
+    return changed;
+  }
+
+  template <typename Page>
+  bool mend(FileFate& file, MapPage<Page>& page, LogicalBlock first, EntryCounts& counts) {
+    bool changed = mend_copies(file, page);
+    for (MapEntry& entry : page.page.entries) changed |= mend_entry(file, entry);
     counts.add(page.page.entries, first);
     return changed && !file.is_deleted;
+  }
+
+  // The walk over the wide planes of one file.
+  struct PlaneWalk {
+    FileFate& file;
+    Records records;
+    bool are_discards_freed;
+    EntryCounts& counts;
+    size_t& pages_changed;
+    std::set<std::pair<LogicalBlock, Epoch>> versions;  // in the present stretch
+  };
+
+  // A version that loses its block keeps its mask, so that older data does not show through it.
+  WideEntry mended(PlaneWalk& walk, WideEntry version, LogicalBlock logical) {
+    if (version.is_empty()) return version;
+    if (!walk.versions.emplace(logical, version.epoch).second) {
+      walk.file.lost_data = true;
+      return {};
+    }
+    if (walk.are_discards_freed && version.entry.is_discarded()) version.entry = {};
+    mend_entry(walk.file, version.entry);
+    if (version.entry.is_hole() && version.mask.is_empty()) return {};
+    walk.counts.add(version, logical);
+    return version;
+  }
+
+  Task<Status> plan_wide_stretch(PlaneWalk& walk, const Header& header, uint32_t stretch) {
+    CO_ASSIGN(auto leaves, co_await read_leaves(wreck_.reader, header, stretch, walk.records));
+    for (auto& leaf : leaves) {
+      const WideLeaf before = leaf.page;
+      for (LogicalBlock logical = first_wide_logical(leaf.index);
+           WideEntry & version : leaf.page.entries) {
+        version = mended(walk, version, logical);
+        ++logical;
+      }
+      const bool changed = mend_copies(walk.file, leaf) || leaf.page.entries != before.entries;
+      if (!changed || walk.file.is_deleted) continue;
+      plan_.put_leaf_or_header(leaf);
+      ++walk.pages_changed;
+    }
+    co_return ok();
+  }
+
+  Task<Status> plan_planes(PlaneWalk walk, const Root& root) {
+    FileFate& file = walk.file;
+    if (root.page.has_table) {
+      // A lost table is replaced by an empty one. The file then shows every version, even those
+      // that a rollback had left behind, which is why it counts as having lost data.
+      CO_ASSIGN(const auto table, co_await read_snapshot_table(wreck_.reader, root));
+      if (mend_copies(file, table) && !file.is_deleted) {
+        plan_.put(table);
+        ++walk.pages_changed;
+      }
+    }
+    CO_ASSIGN(auto headers, co_await read_headers(wreck_.reader, root, walk.records));
+    for (Header& header : headers) {
+      const bool has_lost_a_block = mend_map_blocks(file, header.page);
+      if (!(mend_copies(file, header) || has_lost_a_block) || file.is_deleted) continue;
+      plan_.put_leaf_or_header(header);
+      ++walk.pages_changed;
+    }
+    for (uint32_t stretch = 0; stretch < max_wide_stretches; ++stretch) {
+      walk.versions.clear();
+      for (const Header& header : headers) {
+        if (header.page.leaf_groups[stretch] == 0) continue;
+        CO_TRY(co_await plan_wide_stretch(walk, header, stretch));
+      }
+    }
+    co_return ok();
   }
 
   Task<Status> plan_file(FileFate& file) {
@@ -191,12 +290,8 @@ class MapPlanner {
     EntryCounts counts;
     bool root_changed = mend(file, root, {}, counts);
     size_t leaves_changed = 0;
-    for (uint32_t index = 0; index < max_map_blocks; ++index) {
-      const Block map_block = root.page.map_blocks[index];
-      if (map_block == Block{} || claim(file, map_block, true)) continue;
-      root.page.drop_map_block(index);
-      root_changed = true;
-    }
+    root_changed |= mend_map_blocks(file, root.page);
+    root_changed |= mend_index_blocks(file, root.page);
     for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
       if (root.page.leaf_groups[stretch] == 0) continue;
       CO_ASSIGN(auto leaves, co_await read_leaves(wreck_.reader, root, stretch, records));
@@ -205,16 +300,17 @@ class MapPlanner {
           std::ranges::replace_if(leaf.page.entries, &MapEntry::is_discarded, MapEntry{});
         }
         if (!mend(file, leaf, first_logical(leaf.index), counts)) continue;
-        plan_.put(leaf);
+        plan_.put_leaf_or_header(leaf);
         ++leaves_changed;
       }
     }
+    CO_TRY(co_await plan_planes({file, records, are_discards_freed, counts, leaves_changed}, root));
     if (file.is_deleted) {
       if (root.version != 0) plan_.put(emptied(root, file.id, tenure, records));
       co_return ok();
     }
     file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost ||
-                       root.page.map_block_count() > 0;
+                       root.page.map_block_count() + root.page.index_block_count() > 0;
     // An old leaf, such as an array may bring back, is given away only by the root's count.
     file.lost_data |= counts.live < root.page.live_blocks;
     if (root.journal_is_ahead) {  // or a second run would count the records twice
@@ -264,7 +360,8 @@ class MapPlanner {
       page.size = std::max(page.size, counts.live_end.value * block_bytes);
     }
     const bool wrong = page.live_blocks != counts.live || page.discarded_blocks != 0 ||
-                       page.mapped_end < counts.live_end;
+                       page.mapped_end < counts.live_end || page.newest_epoch < counts.newest_epoch;
+    page.newest_epoch = std::max(page.newest_epoch, counts.newest_epoch);
     page.live_blocks = counts.live;
     page.discarded_blocks = 0;
     page.mapped_end = counts.live_end;

@@ -12,6 +12,7 @@
 #include "layout/journal.h"
 #include "layout/locks.h"
 #include "layout/region.h"
+#include "layout/snapshot_table.h"
 #include "layout/superblock.h"
 
 namespace atsfs::check {
@@ -71,9 +72,9 @@ void expect_rows_to_match(const std::vector<Row>& rows, size_t offset, Bytes bas
 
 template <typename R>
 class FormatDocument : public testing::Test {};
-using Kinds =
-    testing::Types<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
-                   InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage>;
+using Kinds = testing::Types<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord,
+                             LeaseRecord, InodeRecord, XattrRecord, BucketRecord, LockRecord,
+                             RootPage, LeafPage, PlaneHeader, WideLeaf, SnapshotTable>;
 TYPED_TEST_SUITE(FormatDocument, Kinds);
 
 TYPED_TEST(FormatDocument, GivesEveryFieldItsBytes) {
@@ -104,6 +105,10 @@ TEST(FormatDocumentText, GivesTheEnvelope) {
   EXPECT_EQ(open_envelope(bytes)->checksum, XXH3_64bits(bytes.data() + 8, bytes.size() - 8));
 }
 
+TEST(FormatDocumentText, GivesTheRequest) {
+  expect_rows_to_match(rows_of("Request"), 0, Bytes(sector_bytes), request_json);
+}
+
 const Geometry example(77, {.host_slots = 256,
                             .journal_capacity = 256,
                             .journal_sectors = 1048576,
@@ -125,7 +130,7 @@ TEST(FormatDocumentText, PlacesTheTables) {
 }
 
 TEST(FormatDocumentText, NumbersTheChanges) {
-  const auto changes = matches_in_section("Journal page", std::regex(R"(^\| (\d) `(\w+)` )"));
+  const auto changes = matches_in_section("Journal page", std::regex(R"(^\| (\d+) `(\w+)` )"));
   ASSERT_EQ(changes.size(), size_t(last_change) + 1);
   for (const std::smatch& change : changes) {
     SectorBytes bytes{};

@@ -18,6 +18,8 @@ region NUMBER   a region's owner and bitmap
 block NUMBER    the same, for the region that holds a block
 lease FILE      likewise inode, locks, xattrs, and root (of the map)
 leaf FILE MIB   the map page that covers that MiB of the file
+snapshots FILE  its table of snapshots
+plane FILE N    the header of its wide plane N; add a MiB for that plane's map page
 bucket FILE     a directory's own name bucket
 sector NUMBER   whatever is there
 HOST is a name or a slot number. FILE is a path from the volume's root, or a file number.)";
@@ -98,6 +100,28 @@ Result<FileIndex> find_file(const Catalog& catalog, const Geometry& geometry, st
   return fail(Code::not_found, "there is no file {}; 'atsfs ls' lists them", word);
 }
 
+Task<Result<Places>> places_behind_index(const Reader& reader, FileId file,
+                                         const std::vector<std::string>& words) {
+  CO_ASSIGN(const auto root, co_await read_root(reader, file, false, {}));
+  if (words[0] == "snapshots") {
+    if (!root.page.has_table) co_return fail(Code::not_found, "it has no table of snapshots");
+    co_return both_copies(SnapshotTable::magic, root.page.table_address());
+  }
+  CO_ASSIGN(const uint64_t plane, parse_number(words[2], max_planes + 1));
+  if (plane == 0 || plane > root.page.planes) {
+    co_return fail(Code::not_found, "the root page names no wide plane {}", plane);
+  }
+  CO_ASSIGN(const auto headers, co_await read_headers(reader, root, {}));
+  const Header& header = headers[plane - 1];
+  if (words.size() == 3) co_return both_copies(PlaneHeader::magic, header.address);
+  CO_ASSIGN(const uint64_t offset, parse_number(words[3], wide_end.value));
+  const LeafIndex leaf = wide_leaf_of({uint32_t(offset)});
+  if (!header.page.has_leaf(leaf)) {
+    co_return fail(Code::not_found, "plane {} has no leaf for MiB {}", plane, offset);
+  }
+  co_return both_copies(WideLeaf::magic, header.page.leaf_address(leaf));
+}
+
 Task<Result<Places>> places_of_file(const Reader& reader, const std::vector<std::string>& words) {
   const Geometry& geometry = reader.geometry();
   const std::string& kind = words[0];
@@ -109,6 +133,9 @@ Task<Result<Places>> places_of_file(const Reader& reader, const std::vector<std:
   if (kind == "locks") co_return run_of(LockRecord::magic, geometry.directory(file), 1);
   if (kind == "xattrs") {
     co_return run_of(XattrRecord::magic, geometry.xattrs(file), xattr_sectors_per_file);
+  }
+  if (kind == "snapshots" || kind == "plane") {
+    co_return co_await places_behind_index(reader, catalog.id_of(file), words);
   }
   CO_ASSIGN(const uint64_t offset,
             parse_number(kind == "leaf" ? words[2] : "0", logical_end.value));
@@ -134,7 +161,7 @@ Task<Result<Places>> place_of_sector(const Reader& reader, const std::string& wo
   const bool is_copy =
       (envelope.magic == JournalPage::magic &&
        distance == reader.geometry().between_journal_copies()) ||
-      (envelope.magic == LeafPage::magic && distance % block_sectors == 0) ||
+      (lies_in_data_blocks(envelope.magic) && distance % block_sectors == 0) ||
       (envelope.magic == RootPage::magic && distance == reader.geometry().files * page_sectors);
   co_return Places{{envelope.magic, sector, is_copy ? envelope.address : sector}};
 }
@@ -160,7 +187,8 @@ Task<Result<Places>> find_places(const Reader& reader, const std::vector<std::st
   }
   if (is(1, {"slot", "events", "journal"})) co_return co_await places_of_host(reader, words);
   if (is(1, {"region", "block"})) co_return place_of_region(reader.geometry(), words);
-  if (is(1, {"lease", "inode", "xattrs", "root", "bucket", "locks"}) || is(2, {"leaf"})) {
+  if (is(1, {"lease", "inode", "xattrs", "root", "bucket", "locks", "snapshots"}) ||
+      is(2, {"leaf", "plane"}) || is(3, {"plane"})) {
     co_return co_await places_of_file(reader, words);
   }
   if (is(1, {"sector"})) co_return co_await place_of_sector(reader, words[1]);

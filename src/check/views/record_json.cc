@@ -7,6 +7,7 @@
 #include "layout/journal.h"
 #include "layout/locks.h"
 #include "layout/region.h"
+#include "layout/snapshot_request.h"
 #include "layout/superblock.h"
 
 namespace atsfs::check {
@@ -32,9 +33,16 @@ struct Render {
   static Json of(TakeoverReason reason) { return name_of(reason); }
   static Json of(FileKind kind) { return pick({"regular", "directory"}, kind); }
   static Json of(Change change) {
-    return pick(
-        {"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize", "touch"},
-        change);
+    return pick({"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize",
+                 "touch", "add_index_block", "free_index_block", "open", "own", "drop"},
+                change);
+  }
+  static Json of(SnapshotState state) { return pick({"plain", "clonable", "closing"}, state); }
+  static Json of(SnapshotRequest::Operation operation) {
+    return pick({"create", "remove", "make_clonable", "flatten"}, operation);
+  }
+  static Json of(SnapshotRequest::State state) {
+    return pick({"asked", "taken", "done", "failed"}, state);
   }
   template <typename Tag, typename Integer>
   static Json of(Number<Tag, Integer> number) {
@@ -59,10 +67,16 @@ struct Render {
     return entry.is_discarded() ? Json{{"discarded", entry.block().value}} : Json(entry.bits);
   }
   static Json of(const BlockBitmap& bitmap) {
+    return runs_of(max_region_blocks, [&](uint32_t block) { return bitmap.test(block); });
+  }
+  static Json of(const PageMask& mask) {
+    return runs_of(pages_per_block, [&](uint32_t page) { return mask.has(page); });
+  }
+  static Json runs_of(uint32_t end, auto has) {
     std::vector<std::string> runs;
-    for (uint32_t next = 0; next < max_region_blocks; ++next) {
+    for (uint32_t next = 0; next < end; ++next) {
       const uint32_t first = next;
-      while (next < max_region_blocks && bitmap.test(next)) ++next;
+      while (next < end && has(next)) ++next;
       if (next == first + 1) runs.push_back(std::to_string(first));
       if (next > first + 1) runs.push_back(fmt::format("{}-{}", first, next - 1));
     }
@@ -72,7 +86,10 @@ struct Render {
   static Json of(Incarnation record) { return {FIELD(slot), FIELD(number)}; }
   static Json of(FileId record) { return {FIELD(index), FIELD(generation)}; }
   static Json of(const Ownership& record) { return {FIELD(mode), FIELD(user), FIELD(group)}; }
-  static Json of(const Xattr& record) { return {FIELD(name), FIELD(value)}; }
+  static Json of(const Xattr& record) {
+    if (record.name != request_xattr) return {FIELD(name), FIELD(value)};
+    return {FIELD(name), {"value", request_json(Bytes(record.value.begin(), record.value.end()))}};
+  }
   static Json of(const Shape& record) {
     return {FIELD(host_slots),    FIELD(journal_capacity), FIELD(journal_sectors), FIELD(files),
             FIELD(region_blocks), FIELD(max_regions),      FIELD(regions)};
@@ -113,7 +130,7 @@ struct Render {
             FIELD(victim_key),  FIELD(victim_beats)};
   }
   static Json of(const JournalRecord& record) {
-    return {FIELD(change), FIELD(file),  FIELD(file_tenure),   FIELD(logical),
+    return {FIELD(change), FIELD(file),  FIELD(plane),         FIELD(file_tenure), FIELD(logical),
             FIELD(count),  FIELD(block), FIELD(region_tenure), FIELD(value)};
   }
   static Json of(const JournalPage& record) { return {FIELD(durable_end), FIELD(records)}; }
@@ -181,18 +198,42 @@ struct Render {
             FIELD(entries),
             FIELD(map_blocks),
             FIELD(leaf_groups),
-            FIELD(last_writers_tenure)};
+            FIELD(last_writers_tenure),
+            FIELD(index_blocks),
+            FIELD(planes),
+            FIELD(has_table),
+            FIELD(newest_epoch),
+            FIELD(origin),
+            FIELD(collection_due),
+            FIELD(is_flattening)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
+  static Json of(const PlaneHeader& record) {
+    return {FIELD(file), FIELD(map_blocks), FIELD(leaf_groups)};
+  }
+  static Json of(const WideEntry& record) { return {FIELD(entry), FIELD(epoch), FIELD(mask)}; }
+  static Json of(const WideLeaf& record) { return {FIELD(file), FIELD(entries)}; }
+  static Json of(const SnapshotRow& record) {
+    return {FIELD(epoch),   FIELD(size),    FIELD(time),  FIELD(identity),
+            FIELD(request), FIELD(members), FIELD(state), FIELD(name)};
+  }
+  static Json of(const Branch& record) { return {FIELD(first), FIELD(parent)}; }
+  static Json of(const SnapshotTable& record) {
+    return {FIELD(file), FIELD(epoch), FIELD(snapshots), FIELD(branches)};
+  }
+  static Json of(const SnapshotRequest& record) {
+    return {FIELD(id),    FIELD(asker), FIELD(operation), FIELD(state),
+            FIELD(cause), FIELD(name),  FIELD(files),     FIELD(message)};
+  }
 #undef FIELD
 };
 
 // Calls `action` with an empty record of the kind, if there is such a kind.
 void with_kind(Magic magic, auto action) {
   auto try_each = [&]<typename... R>() { ((magic == R::magic ? action(R{}) : void()), ...); };
-  try_each.template
-  operator()<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
-             InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage>();
+  try_each.template operator()<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord,
+                               LeaseRecord, InodeRecord, XattrRecord, BucketRecord, LockRecord,
+                               RootPage, LeafPage, PlaneHeader, WideLeaf, SnapshotTable>();
 }
 
 }  // namespace
@@ -211,8 +252,13 @@ std::string format_time(WallTime time) {
                      nanoseconds % 1'000'000'000);
 }
 
+bool lies_in_data_blocks(Magic magic) {
+  return magic == LeafPage::magic || magic == PlaneHeader::magic || magic == WideLeaf::magic ||
+         magic == SnapshotTable::magic;
+}
+
 std::optional<size_t> record_bytes(Magic magic) {
-  if (magic == RootPage::magic || magic == LeafPage::magic || magic == JournalPage::magic)
+  if (magic == RootPage::magic || lies_in_data_blocks(magic) || magic == JournalPage::magic)
     return page_bytes;
   std::optional<size_t> size;
   with_kind(magic, [&](auto) { size = sector_bytes; });
@@ -235,6 +281,12 @@ Json fields_json(Magic magic, std::span<const uint8_t> record) {
     json = Render::of(fields);
   });
   return json;
+}
+
+Json request_json(std::span<const uint8_t> value) {
+  SnapshotRequest request;
+  Decoder{value}(request);
+  return Render::of(request);
 }
 
 Status verify_record(Magic magic, std::span<const uint8_t> record, const Geometry& geometry,

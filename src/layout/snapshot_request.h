@@ -1,0 +1,42 @@
+// A command for the host that holds an image. It is the value of an extended attribute of the first
+// of its files, and goes from `asked` to `taken` to `done` or `failed`, each by compare-and-write.
+// spec/snapshot_request.pml has the rules.
+#pragma once
+
+#include "layout/snapshot_table.h"
+
+namespace atsfs {
+
+inline constexpr const char* request_xattr = "trusted.atsfs.request";
+inline constexpr size_t max_files_per_request = 32;
+inline constexpr size_t max_request_message_bytes = 240;
+
+struct SnapshotRequest {
+  enum class Operation : uint8_t { create, remove, make_clonable, flatten };
+  enum class State : uint8_t { asked, taken, done, failed };
+
+  RequestId id;
+  Incarnation asker;
+  Operation operation = Operation::create;
+  State state = State::asked;
+  uint8_t cause = 0;          // of a failure
+  std::string name;           // of the snapshot; empty for `flatten`
+  std::vector<FileId> files;  // of the group; a failure keeps only the first
+  std::string message;        // of a failure
+
+  bool operator==(const SnapshotRequest&) const = default;
+  static void fields(auto& codec, auto& self) {
+    codec(self.id, self.asker, self.operation, self.state, self.cause, self.name, self.files,
+          self.message);
+  }
+  bool is_valid(const Geometry& geometry) const;
+
+  void fail_with(const Error& error);
+  Error failure() const;
+};
+
+std::string encode_request(const SnapshotRequest& request, const Geometry& geometry);
+// Root may have written anything there, which gives Code::invalid.
+Result<SnapshotRequest> decode_request(std::string_view value, const Geometry& geometry);
+
+}  // namespace atsfs

@@ -1,0 +1,79 @@
+// The table of a file's snapshots: page 0 of its index blocks. A snapshot is a name for an epoch.
+// sight.h says what follows from the table.
+//
+// Only the holder of the lease writes it, one copy after the other, and never through the journal.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "layout/file.h"
+
+namespace atsfs {
+
+inline constexpr size_t max_snapshots = 64;
+inline constexpr size_t max_snapshot_name_bytes = 63;
+inline constexpr Epoch last_epoch{UINT32_MAX - 1};
+
+// Random bits that stand for one command. The snapshots of a group share them.
+using RequestId = Number<struct RequestIdTag, uint64_t>;
+// Random bits that stand for a snapshot's content. A copy on another volume has the same.
+using SnapshotIdentity = Number<struct SnapshotIdentityTag, uint64_t>;
+
+enum class SnapshotState : uint8_t {
+  plain,
+  clonable,  // other files may have it as their origin
+  closing,   // it has been deleted, and stays without a name while it is some file's origin
+};
+
+struct SnapshotRow {
+  Epoch epoch;
+  uint64_t size = 0;
+  WallTime time;
+  SnapshotIdentity identity;
+  RequestId request;
+  uint16_t members = 0;  // how many files that request was for
+  SnapshotState state = SnapshotState::plain;
+  std::string name;
+
+  bool operator==(const SnapshotRow&) const = default;
+  static void fields(auto& codec, auto& self) {
+    codec(self.epoch, self.size, self.time, self.identity, self.request, self.members, self.state,
+          self.name);
+  }
+};
+
+// What a rollback leaves: the parent of epoch `first` is `parent`, and not the one before it.
+struct Branch {
+  Epoch first, parent;
+
+  bool operator==(const Branch&) const = default;
+  static void fields(auto& codec, auto& self) { codec(self.first, self.parent); }
+};
+
+struct SnapshotTable {
+  static constexpr Magic magic{'S', 'N', 'A', 'P'};
+  static constexpr const char* title = "table of snapshots";
+  static constexpr bool may_be_blank = false;
+
+  FileId file;
+  Epoch epoch;                         // the image's, when this was written
+  std::vector<SnapshotRow> snapshots;  // by epoch, and all before the image's
+  std::vector<Branch> branches;        // by `first`
+
+  bool operator==(const SnapshotTable&) const = default;
+  static void fields(auto& codec, auto& self) {
+    codec(self.file, self.epoch, self.snapshots, self.branches);
+  }
+  bool is_valid(const Geometry& geometry) const;
+
+  // Null if there is none. A closing snapshot has no name.
+  const SnapshotRow* find(std::string_view name) const;
+  // Whether it fits in its page, with room to spare for so many rollbacks.
+  bool fits(size_t more_branches = 0) const;
+};
+
+// A name is 1 to 63 letters, digits and `_-.:+`, and does not begin with `-`.
+Status check_snapshot_name(std::string_view name);
+
+}  // namespace atsfs

@@ -1,0 +1,108 @@
+// The steps of a JournalledMap that need Feature::snapshots.
+#include "base/hooks.h"
+#include "map/journalled_map.h"
+
+namespace atsfs {
+
+std::optional<Versions> JournalledMap::versions(ThreadId thread, LogicalBlock logical) {
+  const auto lock = lock_for(thread);
+  const std::optional<MapEntry> base = entry_with_unpublished(thread, logical);
+  if (!base) return std::nullopt;
+  Versions found;
+  const Plane last = std::max(Plane{root().planes}, unpublished_.last_plane());
+  for (Plane plane{1}; plane <= last; ++plane) {
+    const std::optional<WideEntry> published = wide_entry(thread, plane, logical);
+    if (!published) return std::nullopt;
+    const WideEntry wide = unpublished_.over(plane, logical, *published);
+    if (!wide.is_empty()) found.push_back({wide, plane});
+  }
+  std::ranges::sort(found, std::greater(), &Version::epoch);
+  if (base->is_live()) found.push_back(Version::in_plane_0(*base));
+  return found;
+}
+
+Versions JournalledMap::loaded_versions(LogicalBlock logical) {
+  std::optional<Versions> found = versions(the_core, logical);
+  ATSFS_ASSERT(found);
+  return *std::move(found);
+}
+
+Task<Status> JournalledMap::add_index_blocks() {
+  if (!root().has_index() && !context_.session.has(Feature::snapshots)) {
+    co_return fail(Code::unsupported, "this volume has no snapshots; run 'atsfs upgrade'");
+  }
+  const Duration deadline = context_.deadline(context_.session.patience());
+  while (!root().has_index()) {
+    CO_TRY(co_await prepare_step());
+    const uint32_t copy = root().index_blocks[0] != Block{};
+    if (root().has_index() ||
+        commit_with_a_ready_block({.change = Change::add_index_block, .count = copy}))
+      continue;
+    CO_TRY(co_await context_.pool.wait_for_block(deadline));
+  }
+  co_return ok();
+}
+
+Result<std::optional<Plane>> JournalledMap::make_room_for_a_version(LogicalBlock logical) {
+  ATSFS_ASSERT(root().has_index() && is_loaded(logical));
+  if (logical >= wide_end) {
+    return fail(Code::too_large, "a file with snapshots can be at most {}",
+                format_size(max_versioned_bytes));
+  }
+  Plane plane{1};
+  while (plane.value <= max_planes && wide_entry(the_core, plane, logical) != WideEntry{}) ++plane;
+  if (plane.value > max_planes) {
+    return fail(Code::no_space,
+                "MiB {} has too many versions; wait until deleted snapshots have been freed",
+                logical);
+  }
+  while (!has_page(logical, plane)) {
+    if (!add_map_block(logical, plane)) return std::nullopt;
+  }
+  return plane;
+}
+
+Version JournalledMap::open(LogicalBlock logical, const NewVersion& version, HeldRegion* region) {
+  // Readers on other hosts rely on this: see record_effect.h.
+  ATSFS_ASSERT(version.epoch >= root().newest_epoch);
+  for (const Version& other : loaded_versions(logical)) {
+    ATSFS_ASSERT(other.epoch != version.epoch && other.plane != version.plane);
+  }
+  commit({.change = Change::open,
+          .plane = version.plane,
+          .logical = logical,
+          .count = JournalRecord::count_of(version.pages),
+          .block = version.block,
+          .value = version.epoch.value},
+         region);
+  return {{MapEntry::live(version.block), version.epoch, PageMask::of(version.pages)},
+          version.plane};
+}
+
+void JournalledMap::own(LogicalBlock logical, const Version& version, PageRun pages) {
+  const std::optional<WideEntry> now = wide_entry(the_core, version.plane, logical);
+  ATSFS_ASSERT(now && now->epoch == version.epoch && now->entry == version.entry);
+  ATSFS_ASSERT(!version.entry.is_discarded());
+  JournalRecord record = record_about(Change::own, logical, version);
+  record.count = JournalRecord::count_of(pages);
+  commit(record);
+}
+
+bool JournalledMap::drop(LogicalBlock logical, const Version& version, HeldRegion* region) {
+  ATSFS_ASSERT(!version.entry.is_discarded());
+  const bool has_changed = std::ranges::count(loaded_versions(logical), version) == 0;
+  if (has_changed && guard("only_an_unchanged_version_is_dropped")) return false;
+  commit(record_about(Change::drop, logical, version), region);
+  return true;
+}
+
+JournalRecord record_about(Change change, LogicalBlock logical, const Version& version) {
+  return {.change = change,
+          .plane = version.plane,
+          .logical = logical,
+          .count = change == Change::discard ? 1U : 0U,
+          .block = version.entry.block(),
+          .value = version.epoch.value};
+}
+
+}  // namespace atsfs

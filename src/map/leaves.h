@@ -1,0 +1,97 @@
+// The leaves of one plane that are in memory: how they are loaded, evicted and checkpointed.
+//
+// Invariants:
+// - A leaf that is changed, being written or pinned stays. Any other can go at the next wait.
+// - Workers call only find(). The core holds the lock while it changes what that reads.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/brief_mutex.h"
+#include "base/threads.h"
+#include "map/leaf_entries.h"
+#include "map/map_cache.h"
+#include "map/page_io.h"
+
+namespace atsfs {
+
+// What all planes of one file share.
+struct MapCommons {
+  HostSession& session;
+  MapCache& cache;
+  BriefMutex mutex;
+  std::multiset<LogicalBlock> pinned;  // no leaf that covers one of these is evicted
+  Signal loaded{session.runtime()};
+};
+
+// Which version of a page is on the disk, and which copy its next write must begin with.
+struct StoredAs {
+  uint64_t version = 0;
+  uint8_t spare_copy = 0;
+
+  template <typename Page>
+  PageWrite next_write(const HostSession& session, const Page& page, PageAddress address) {
+    return page_write(session, page, address, ++version, spare_copy);
+  }
+  void note_write(PagesWritten progress) {
+    if (progress == PagesWritten::spare_copy) spare_copy ^= 1;
+    if (progress == PagesWritten::both_copies) spare_copy = 0;
+  }
+};
+
+// `Entries` is NarrowEntries or WideEntries.
+template <typename Entries>
+class Leaves final : LeafOwner {
+ public:
+  using Page = Entries::Page;
+
+  // `head` is the root or the plane's header, in which this adds groups.
+  Leaves(MapCommons& commons, Page::Head& head) : commons_(commons), head_(head) {}
+  Leaves(const Leaves&) = delete;
+  ~Leaves();
+
+  bool is_loaded(LeafIndex leaf) const { return is_cached(leaf) || is_blank(leaf); }
+  bool is_cached(LeafIndex leaf) const { return leaves_.contains(leaf); }
+  // Null if it has to be loaded. It is valid until the next wait, or while a worker holds the lock.
+  const Entries* find(ThreadId thread, LeafIndex index);
+  // Loads the leaf and its neighbours.
+  Task<Status> load(LeafIndex leaf, Lane lane);
+  // Under the lock. The leaf must be loaded, and have its map blocks.
+  Entries& change(LeafIndex index);
+
+  // A checkpoint calls these in this order, and the two about new groups until none is due.
+  bool has_changes() const { return !changed_.empty(); }
+  Task<> add_changed_leaves(std::vector<PageWrite>& into);
+  void note_head_encoded();
+  // Adds empty leaves for groups that the head is the first to name, until there are `most` pages.
+  void add_new_groups(std::vector<PageWrite>& into, size_t most);
+  void note_new_groups_written();
+  void finish_checkpoint(PagesWritten progress);
+
+ private:
+  struct Leaf {
+    Entries entries;
+    StoredAs stored{Page::first_version};
+    std::optional<MapCache::Place> in_line;
+    bool was_used_by_a_worker = false;  // since it last went to the back of the line
+  };
+
+  bool is_blank(LeafIndex leaf) const;
+  Task<Status> read_run(LeafIndex first, LeafIndex wanted, Lane lane);
+  bool try_evict(LeafIndex index, bool may_reprieve) override;
+  void let_evict(LeafIndex index, Leaf& leaf);
+  void add_group_of(LeafIndex leaf);
+
+  MapCommons& commons_;
+  Page::Head& head_;
+  std::map<LeafIndex, Leaf> leaves_;
+  // By stretch: leaves that are as their group began. They take no memory.
+  std::map<uint32_t, std::bitset<leaves_per_stretch>> blank_;
+  std::set<LeafIndex> changed_, being_written_, runs_loading_;
+  // By their first leaves: groups that are not yet on the disk, those of them in the checkpoint,
+  // and those whose write is under way.
+  std::set<LeafIndex> new_groups_, groups_due_, groups_being_written_;
+};
+
+}  // namespace atsfs
