@@ -108,7 +108,8 @@ Task<> ImageDisk::restore() {
          "lost a file"});
   }
   if (!record_.is_connected()) co_return;
-  if (record_.state == released) co_await finish_hand_over();
+  if (record_.state == released && guard("cut_off_hand_over_enters_its_ticket"))
+    co_await finish_hand_over();
   if (!is_alive(record_.guest)) co_return co_await disconnect();
   // The last daemon knew only of its fence, and not what became of its writes.
   if (record_.state == interrupted && record_.history == volume->lineage().history &&
@@ -273,7 +274,8 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings, bool is_migrati
     refuse({Code::superseded, "this guest's last export was ended under it"});
   }
   // A guest that reboots during the copy may have no ring at the switchover.
-  const bool keeps_its_ticket = has_run_here && is_migrating && rings.state == RingState::unused;
+  const bool keeps_its_ticket = has_run_here && is_migrating && rings.state == RingState::unused &&
+                                guard("reset_during_a_copy_keeps_the_ticket");
   // Rings are marked as running only after a claim, and no target is served that finds them so.
   if (record_.is_holding() && rings.state != RingState::running &&
       guard("paused_source_draws_a_ticket")) {

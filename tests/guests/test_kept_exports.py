@@ -1,7 +1,6 @@
 """The keeper holds an export's connection, so QEMU never learns that the daemon has died."""
 
 import contextlib
-import json
 import os
 import shlex
 import signal
@@ -81,15 +80,13 @@ def test_the_daemon_dies_within_a_hand_over(make_fleet, step):
     source = fleet.wake(fleet.lab.hosts[0], VHOST)
     target = fleet.target(fleet.lab.hosts[1], VHOST)
     source.run(READ)
-    source.qmp("stop")  # so that its target needs the note that the hand-over leaves
+    source.qmp("stop")  # so that its ticket is newer than its target
     source.qmp("cont")
     source.run("echo before | dd of=/dev/vda bs=4k conv=sync,fsync oflag=direct")
-    records = list((source.host.run_directory / "exports").glob("*.json"))
-    record, = (path for path in records if json.loads(path.read_text())["socket"] == str(source.socket))
     san = fleet.lab.san
     stall = san.fault("stall", host="h0", op="compare_and_write")
     source.begin_migration(target)
-    wait_until(lambda: json.loads(record.read_text())["write_count"], "the hand-over")
+    wait_until(lambda: source.export()["state"] == "released", "the hand-over")
     for _ in range(step):
         time.sleep(0.1)  # or only a heartbeat might be held
         for held in san.wait_until_held():

@@ -243,7 +243,7 @@ def test_hook_fails_the_migration_of_a_guest_that_runs_elsewhere_and_ends_it_if_
     with open(third.mount / "disk", "rb") as image:
         fcntl.lockf(image, fcntl.LOCK_SH, 1, 101)
         refusal = migration_hook(second, first.virsh("dumpxml", "--migratable", "guest"))
-        assert f"{third.name} holds it" in refusal
+        assert f"{first.host.name} does not hold" in refusal
         site.lab.san.clear()
         wait_until(lambda: "guest" not in first.virsh("list"), "the hook to end the guest")
 

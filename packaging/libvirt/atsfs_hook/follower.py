@@ -57,9 +57,7 @@ class Run:
             write_list(self.process, self.answers.values())
         mark, held = Mark(), set()
         for disk, image in images.items():
-            answer = self.answers.pop(image)  # it is asked for again if its daemon has moved
-            guest = next(filter(self.process.is_the, guests_of(answer)), {}) if answer["volume"] else {}
-            self.answers[image] = answer
+            guest, answer = self.guest_on(image), self.answers[image]
             mark.add(disk, answer, guest.get("ticket"))
             if guest.get("holds"):
                 held.add((answer["mountpoint"], answer["host"]))
@@ -67,6 +65,16 @@ class Run:
             self.set_mark(domain, mark)
         else:  # it comes second, since a save must not find an old mark
             self.keep_definition(domain, held)
+
+    def guest_on(self, image: str) -> dict:
+        """What the image's daemon knows of this domain, if anything."""
+        try:
+            guests = guests_of(self.answers[image]) if self.answers[image]["volume"] else []
+        except (OSError, ValueError):
+            if (answer := can_migrate(image))["volume"]:  # the next daemon may have another socket
+                self.answers[image] = answer
+            raise
+        return next(filter(self.process.is_the, guests), {})
 
     def set_mark(self, domain: Element, mark: Mark) -> None:
         """libvirt keeps this waiting during a start or a migration."""
@@ -113,8 +121,8 @@ class Follower(threading.Thread):
         status = read_status(self.name)
         process = Process.of(status)
         if self.current and self.current.process != process:
-            self.current.end()
-            self.current = None
+            ended, self.current = self.current, None
+            ended.end()
         if not self.current and process and list_of(process).exists():  # `started` has written that
             self.current = Run(self.name, process)
         if self.current and status is not None:
