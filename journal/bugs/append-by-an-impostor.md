@@ -1,6 +1,6 @@
 # A program that passed for QEMU appended over a peer's data
 
-Lost data. **Fixed,** but for two cases in the README. One is an executable with QEMU's name, which `test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data` expects to fail. Found by the review of c8361e0.
+Lost data. **Fixed.** Found by the review of c8361e0.
 
 **How it showed.** A program named `qemu-backup` appended a sector with `RWF_APPEND` after a peer had, and overwrote the peer's.
 
@@ -15,3 +15,10 @@ A thread's own asynchronous append is still taken for it. The two requests are a
 
 **Attacks.** None beyond a reading of the change, which found no way to the trust but QEMU's executable. Other hypervisors
 now meet `EINTR` as any program does.
+
+**An executable with QEMU's name.** That stayed open, since `RWF_APPEND` leaves no trace. Tickets close half of it: a guest holds a free file
+from its open, so no peer can append. QEMU's tools have no tickets, so the trust must now be earned as well. A descriptor earns it when, under this
+host's writer lease, the kernel's size for it is no less than the file's. A real QEMU always does, by its seek. After that a peer's write
+refuses the descriptor altogether, unless it takes turns by locks, and then it has no trust. Growth through another of this host's inodes ends the trust too.
+To mark the inode at each foreign size would be simpler, but a write that lands during a fence looks like that, and a resumed guest would get `EINTR`.
+`test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data` has the three cases.
