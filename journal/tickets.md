@@ -44,6 +44,7 @@ So `--cancel` no longer refuses a target. Its source's going on does.
 `ticket`, since QEMU takes its lock before it looks for other QEMUs, and a boot by mistake would end a migration.
 
 **Before the upgrade** the pair of `tenure` and `handoffs` stands in. A repeated name no longer raises `handoffs`, which would refuse such a target.
+An older host knows nothing of pairs, but refuses a target after a later tenure has written. So a source with no locks releases and claims its lease as it goes on.
 
 ## What we got wrong
 

@@ -39,10 +39,9 @@ std::string LeftVouchers::name_of(const Key& key) {
 Status LeftVouchers::keep(const Key& key, Left left) {
   const Process process = key.second.value_or(Process{});
   left_[key] = left;
-  return records_.save(
-      name_of(key),
-      fmt::format("{} {:d} {} {} {} {}", key.first.inode_number(), key.second.has_value(),
-                  process.id, process.birth, left.time_left / 1s, to_string(left.credential)));
+  return records_.save(name_of(key), fmt::format("{} {:d} {} {} {} {}", key.first.inode_number(),
+                                                 key.second.has_value(), process.id, process.birth,
+                                                 left.time_left / 1s, to_string(left.credential)));
 }
 
 void LeftVouchers::erase(const Key& key) {
@@ -64,7 +63,7 @@ std::optional<Credential> LeftVouchers::take(FileId file, Process process) {
   if (found == left_.end()) return std::nullopt;
   const Left left = found->second;
   cancel(file);  // first, so that no kill lets two processes have it
-  (void)keep({file, process}, left);
+  std::ignore = keep({file, process}, left);
   return left.credential;
 }
 
@@ -80,7 +79,7 @@ void LeftVouchers::age(const Volume& volume) {
     if (left.time_left <= 0s || left.credential.history != volume.lineage().history) {
       erase(key);
     } else {
-      (void)keep(key, left);
+      std::ignore = keep(key, left);
     }
   }
 }

@@ -160,6 +160,13 @@ Task<> go_on(Handle& handle) {
   holds.block_changes();
   if (!handle.is_suspended()) (void)co_await image->hold_keeper().renew(user);
   if (!guard("failed_ticket_is_owed")) holds.amend(user, [](GuestState& next) { next.drawn = {}; });
+  // An older host can tell that its target is left over only by a later tenure.
+  const bool needs_a_new_tenure = !image->context().session.has(Feature::tickets) &&
+                                  !handle.is_suspended() && !holds.has_a_lock(user) &&
+                                  guard("older_host_sees_a_source_go_on");
+  if (!needs_a_new_tenure) co_return;
+  (void)co_await end_hold(handle);
+  (void)co_await image->begin_hold(user);  // else its next change does
 }
 
 void keep_ticket(Handle& handle) {

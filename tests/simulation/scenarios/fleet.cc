@@ -71,12 +71,12 @@ Status Fleet::stop(Qemu& guest) {
 }
 
 void Fleet::switch_over(Qemu& source, Qemu& target) {
-  (void)stop(source);
+  std::ignore = stop(source);
   target.memory = source.memory;
 }
 
 SaveFile Fleet::save_and_quit(Qemu& guest) {
-  (void)stop(guest);
+  std::ignore = stop(guest);
   const SaveFile file{guest.ticket(), guest.memory};
   quit(guest);
   return file;
@@ -120,7 +120,7 @@ Status Fleet::read(Qemu& guest) {
 }
 
 void Fleet::quit(Qemu& guest) {
-  (void)cluster.run(guest.disk->close());
+  std::ignore = cluster.run(guest.disk->close());
   qemus.remove_if([&](const Qemu& other) { return &other == &guest; });
 }
 
@@ -134,7 +134,7 @@ void Fleet::require_runs(Qemu& guest) {
 
 void Fleet::require_refused(Qemu& guest) {
   if (!go_on(guest)) return;
-  (void)read(guest);
+  std::ignore = read(guest);
   require(!write(guest), "P4", "a guest that could not show its ticket wrote");
 }
 
@@ -159,7 +159,7 @@ void Fleet::restart_daemon(size_t host) {
   rejoin(host);
   inherited.clear();
   for (Qemu& guest : qemus) {
-    if (guest.host == host) (void)cluster.run(cluster.volume(host).carry_on(*guest.disk));
+    if (guest.host == host) std::ignore = cluster.run(cluster.volume(host).carry_on(*guest.disk));
   }
   cluster.run(cluster.volume(host).end_adoption());
 }

@@ -92,8 +92,8 @@ SCENARIO(no_write_precedes_a_new_ticket_that_the_array_has_failed) {
     Qemu &source = fleet.boot(0, Locking::off), &target = fleet.start_target(1, source);
     fleet.switch_over(source, target);
     fleet.fail_writes_of_the_lease(true);
-    (void)fleet.go_on(source);
-    (void)fleet.write(source);
+    std::ignore = fleet.go_on(source);
+    std::ignore = fleet.write(source);
     fleet.fail_writes_of_the_lease(false);
     require(fleet.write(source).has_value(), "migration", "the source stays refused");
     fleet.lose(0);
@@ -243,7 +243,7 @@ SCENARIO(guests_that_share_a_disk_keep_each_others_tickets) {
   Qemu& left_over = fleet.start(1, Locking::on, Credential::of(first.ticket()));
   for (int turn = 0; turn < 4; ++turn) {
     Qemu &stopped = turn % 2 == 0 ? first : second, &running = turn % 2 == 0 ? second : first;
-    (void)fleet.stop(stopped);
+    std::ignore = fleet.stop(stopped);
     fleet.require_runs(running);
     stopped.memory = running.memory;  // they tell each other, as a clustered filesystem does
     fleet.require_runs(stopped);
@@ -260,7 +260,7 @@ SCENARIO(a_second_boot_that_fails_costs_a_migration_nothing) {
   Fleet fleet(seed);
   Qemu &source = fleet.boot(0, Locking::on), &target = fleet.start_target(1, source);
   Qemu& mistake = fleet.start(0, Locking::on, Credential::needless());
-  (void)fleet.go_on(mistake);  // QEMU locks first, and then looks for other QEMUs
+  std::ignore = fleet.go_on(mistake);  // QEMU locks first, and then looks for other QEMUs
   fleet.quit(mistake);
   fleet.require_runs(source);
   target.memory = source.memory;
@@ -286,6 +286,16 @@ SCENARIO(an_upgrade_draws_tickets_and_spares_a_migration) {
     fleet.require_refused(source);
     fleet.end();
   }
+}
+
+SCENARIO(before_the_upgrade_a_source_goes_on_in_a_new_tenure) {
+  Fleet fleet(seed, false);
+  Qemu& source = fleet.boot(0, Locking::off);
+  const Tenure at_the_switchover = fleet.lease().record.tenure;
+  fleet.require_runs(source);
+  require(fleet.lease().record.tenure > at_the_switchover, "P4",
+          "an older host would admit a left-over target");
+  fleet.end();
 }
 
 // With one spare slot, the second restart reuses the one that was named.

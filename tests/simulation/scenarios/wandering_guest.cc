@@ -54,11 +54,11 @@ class Wandering : Fleet {
     if (dice_.one_in(3)) {
       Life& doomed = life(qemu.host);
       faults.later(dice_.spread(10us, 5ms), [&] { faults.crash(doomed); });
-      (void)(this->*request)(qemu);
+      std::ignore = (this->*request)(qemu);
       wait_until([&] { return doomed.has_crashed(); }, "the daemon is killed");
       restart_daemon(qemu.host);
     }
-    (void)(this->*request)(qemu);
+    std::ignore = (this->*request)(qemu);
   }
 
   void cancel_name() {
