@@ -1,6 +1,6 @@
 # QEMU widens a small write, and a tear spoils what it added
 
-Broken: P1, as a guest sees it. Open. Found by the review of c8361e0.
+Broken: P1, as a guest sees it. Fixed. Found by the review of c8361e0.
 
 **How it showed.** With `cache=none`, a write of one sector reaches the array as a plain write of eight. If that is cut
 off with garbage and the host dies before it is repeated, seven sectors that the guest did not write are spoilt.
@@ -8,11 +8,8 @@ off with garbage and the host dies before it is repeated, seven sectors that the
 **Cause.** QEMU probes a file's alignment with direct reads. One of a single byte succeeds here, so it falls back to
 4 KiB, and reads, changes and writes whole pages. atsfs cannot tell which part was meant.
 
-**Fix.** None yet. To refuse direct reads of less than a sector would break other programs. QEMU also asks for the
-alignment by an ioctl of XFS, which the mount and file exports could answer; that has not been tried.
+**Fix.** QEMU first asks for the alignment by an ioctl of XFS, and the mount and file exports now answer 512. To refuse direct reads of less than a sector would break other programs.
 
-**Test.** `test_qemu_without_a_cache_is_not_led_to_widen_a_write`, which is expected to fail.
+**Test.** `test_qemu_without_a_cache_is_not_led_to_widen_a_write`.
 
-**Cost.** None.
-
-**Attacks.** None yet.
+**Cost.** A misaligned guest's writes now go by compare-and-write: see [small-writes.md](../small-writes.md).

@@ -1,5 +1,6 @@
 // Opening files, and what is done to their data but for reads, writes and syncs (data_request.h).
 #include <fcntl.h>
+#include <sys/ioctl.h>
 
 #include "fuse/changes.h"
 #include "fuse/copy_range.h"
@@ -136,6 +137,18 @@ Task<Status> copy(Request request, fuse_ino_t, off_t from_offset, fuse_file_info
   co_return ok();
 }
 
+// QEMU asks every file for its alignment, by XFS_IOC_DIOINFO. With no answer it supposes 4 KiB and
+// widens each smaller write, so that a tear could spoil sectors that its guest did not write.
+Task<Status> control(Request request, unsigned command) {
+  struct Alignment {
+    uint32_t of_memory, least_bytes, most_bytes;
+  };
+  if (command != _IOR('X', 30, Alignment)) co_return request.reply_errno(ENOTTY);
+  const Alignment alignment{sector_bytes, sector_bytes, max_request_bytes};
+  fuse_reply_ioctl(request.raw, 0, &alignment, sizeof alignment);
+  co_return ok();
+}
+
 }  // namespace
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
@@ -145,6 +158,9 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.fallocate = route<allocate>;
   operations.lseek = route<seek>;
   operations.copy_file_range = route<copy>;
+  operations.ioctl = [](fuse_req_t raw, fuse_ino_t, auto command, auto...) {
+    route<control>(raw, unsigned(command));
+  };
 }
 
 }  // namespace atsfs::fuse

@@ -7,8 +7,6 @@ namespace {
 
 // A smaller one costs the core less to send than to pass to a worker and get back.
 constexpr uint64_t least_bytes_for_a_worker = 32 * KiB;
-// Of the host's, so that one image whose commands are stuck holds up no other.
-constexpr uint32_t max_patches_per_image = max_patches_per_host / 2;
 constexpr int max_comparisons = 8;
 
 // The whole pages of a range. What comes before them and after them lies within one page each.
@@ -27,8 +25,7 @@ BlockIo::BlockIo(ImageContext& context, FileIndex file)
     : session_(context.session),
       share_(context.neighbours, file),
       workers_share_(context.through_workers, file),
-      patching_(session_.runtime(), max_patches_per_image),
-      hosts_patching_(context.patching) {}
+      patching_(context.patching) {}
 
 ThreadId BlockIo::carrier_of(uint64_t offset, uint64_t length) const {
   const bool is_worth_it =
@@ -57,14 +54,17 @@ Task<Status> BlockIo::write(Block block, uint64_t offset, Buffers from) {
   ATSFS_ASSERT(fits_in_its_block(offset, length));
   if (is_whole_pages(offset, length)) co_return co_await write_pages(block, offset, from);
   const auto [middle, tail] = whole_pages_of(offset, end);
-  for (auto [at, to] : {std::pair(offset, middle), std::pair(middle, tail), std::pair(tail, end)}) {
-    if (at == to) continue;
-    const std::vector<iovec> part = slice(from, at - offset, to - at);
-    auto writing = is_whole_pages(at, to - at) ? write_pages(block, at, part)
-                                               : write_part_of_page(block, at, part);
-    CO_TRY(co_await writing);
+  const std::array edges{offset, middle, tail, end};
+  std::array<std::vector<iovec>, 3> parts;
+  TaskGroup group(session_.runtime());
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const uint64_t at = edges[index], bytes = edges[index + 1] - at;
+    if (bytes == 0) continue;
+    parts[index] = slice(from, at - offset, bytes);
+    group.spawn(is_whole_pages(at, bytes) ? write_pages(block, at, parts[index])
+                                          : write_part_of_page(block, at, parts[index]));
   }
-  co_return ok();
+  co_return co_await group.join();
 }
 
 Task<Status> BlockIo::write_pages(Block block, uint64_t offset, Buffers from) {
@@ -85,24 +85,23 @@ Task<Status> BlockIo::write_part_of_page(Block block, uint64_t offset, Buffers f
   const Sector first = sector_of(block, offset);
   CO_TRY(co_await session_.require_within_volume(first));
   CO_TRY(co_await flush_failed_changes());
-  auto permit = co_await patching_.acquire();
-  auto hosts_permit = co_await hosts_patching_.acquire();
   auto turn = co_await share_.take(bytes.size());
 
   uint64_t head = offset % sector_bytes;
   Bytes sectors(round_up(head + bytes.size(), sector_bytes));
   CO_TRY(co_await session_.read(first, sectors, Lane::data));
   std::span<const uint8_t> rest = bytes;
+  TaskGroup group(session_.runtime());
   for (uint64_t index = 0; !rest.empty(); ++index, head = 0) {
     const auto part = rest.first(std::min(rest.size(), sector_bytes - head));
     SectorBytes found;
     std::ranges::copy(sector_at(sectors, index), found.begin());
-    const Status status = co_await patch_sector(first + index, found, head, part);
-    flush_due_ = true;
-    CO_TRY(status);
+    group.spawn(patch_sector(first + index, found, head, part));
     rest = rest.subspan(part.size());
   }
-  co_return ok();
+  const Status status = co_await group.join();
+  flush_due_ = true;
+  co_return status;
 }
 
 // Only a comparison that wins ends this, even if the sector seems to have the bytes already. So a
@@ -116,8 +115,8 @@ Task<Status> BlockIo::patch_sector(Sector sector, SectorBytes found, uint64_t he
     if (!guard("part_of_a_page_is_compared")) {
       co_return co_await session_.write(sector, desired, Lane::data);
     }
-    CO_ASSIGN(const bool won,
-              co_await session_.compare_and_write(sector, found, desired, Lane::data));
+    CO_ASSIGN(const bool won, co_await patching_.send(
+                                  session_.compare_and_write(sector, found, desired, Lane::data)));
     if (won || !guard("patch_ends_only_by_winning")) co_return ok();
     reached("patch_miscompared");
     CO_TRY(co_await session_.read(sector, found, Lane::data));

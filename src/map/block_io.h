@@ -6,7 +6,7 @@
 // Invariants:
 // - A plain write or zeroing covers whole pages. One that is cut off can ruin every physical sector
 //   that it touches, and must not take bytes with it that nobody asked to change.
-// - Part of a page is changed by compare-and-write, a sector at a time, which harms no neighbour.
+// - Part of a page is changed by compare-and-write, one for each sector, which harms no neighbour.
 //   No earlier write of that page is then left in the array's cache, or can be sent again.
 #pragma once
 
@@ -56,8 +56,7 @@ class BlockIo {
 
   HostSession& session_;
   FairShare share_, workers_share_;
-  Semaphore patching_;
-  Semaphore& hosts_patching_;
+  PatchWindow::Share patching_;
   ThreadId thread_;
   uint64_t failed_changes_ = 0, failed_and_flushed_ = 0;
   bool flush_due_ = false;

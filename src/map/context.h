@@ -5,6 +5,7 @@
 #include "lease/context.h"
 #include "map/block_map.h"
 #include "map/fair_share.h"
+#include "map/patch_window.h"
 #include "space/pool.h"
 
 namespace atsfs {
@@ -18,10 +19,6 @@ inline std::deque<Neighbours> neighbours_on_workers(Device& device) {
   return each;
 }
 
-// Writes to part of a page that a host has under way, each with one command in flight. An array may
-// run its compare-and-writes one at a time, and heartbeats and claims are among them.
-inline constexpr uint32_t max_patches_per_host = 8;
-
 struct ImageContext : LeaseContext {
   Journal& journal;
   Pool& pool;
@@ -32,7 +29,7 @@ struct ImageContext : LeaseContext {
   std::deque<Neighbours> on_workers = neighbours_on_workers(session.device());
   Semaphore reading_ahead{session.runtime()};
   Semaphore reading_emptied_blocks{session.runtime(), 4};  // a MiB each: see part_discards.h
-  Semaphore patching{session.runtime(), max_patches_per_host};
+  PatchWindow patching{session.runtime()};
   Lineage lineage;             // known once it has joined
   bool records_times = false;  // see names/attributes.h
   bool is_hurried = false;     // see Volume::hurry()

@@ -6,7 +6,6 @@ import os
 
 import pytest
 
-from known_issues import expect, known_issue
 from mounted import KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE, GiB, KiB, MiB, fallocate, opened, pattern, run
 
 PAGE = 4 * KiB
@@ -91,7 +90,6 @@ def test_a_torn_update_of_a_qcow2_table_loses_no_other_entry(lab, image):
     run("qemu-io", *(f"-cread -P 65 {place} 4k" for place in places), image)
 
 
-@known_issue("QEMU with cache=none widens a small write to 4 KiB")
 def test_qemu_without_a_cache_is_not_led_to_widen_a_write(lab, image):
     """Its neighbours would then be part of the write, and a tear could spoil them."""
     image.write_bytes(pattern("old", 2 * PAGE))
@@ -101,4 +99,4 @@ def test_qemu_without_a_cache_is_not_led_to_widen_a_write(lab, image):
     page = [root["fields"]["entries"]["0"] * MiB // 512, PAGE // 512]
     widened = [event for event in lab.san.audit() if event["seq"] > begun
                and event.get("op") == "write" and event["ranges"] == [page]]
-    expect(not widened, "a write of one sector reached the array as a plain write of eight")
+    assert not widened, "a write of one sector reached the array as a plain write of eight"

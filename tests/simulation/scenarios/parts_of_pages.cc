@@ -113,6 +113,24 @@ SCENARIO(the_ends_of_a_large_write_are_not_torn) {
   story.finish({});
 }
 
+// One read, and then all eight comparisons.
+SCENARIO(a_misaligned_page_takes_two_round_trips) {
+  constexpr Duration round_trip = 1ms;
+  constexpr int writes = 20;
+  ClusterOptions options = small_cluster(seed, 2);
+  options.array.volatile_cache = false;
+  options.array.service_delay = {round_trip / 2, round_trip / 2};
+  options.array.fabric_delay = options.array.reply_delay = {round_trip / 4, round_trip / 4};
+  Story story(options);
+  const Duration began = story.cluster.world().elapsed();
+  for (int write = 0; write < writes; ++write)
+    story.must(story.image.write(63 * sector_bytes, page_bytes));
+  const Duration each = (story.cluster.world().elapsed() - began) / writes;
+  require(each < round_trip * 5 / 2, "progress", "a write took {}", format_duration(each));
+  story.read_back();
+  story.finish({});
+}
+
 SCENARIO(no_resend_undoes_a_small_write) {
   Story story(small_cluster(seed, 2));
   story.must(story.image.write(0, 2 * page_bytes));

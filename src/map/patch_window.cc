@@ -1,0 +1,46 @@
+#include "map/patch_window.h"
+
+#include <algorithm>
+
+namespace atsfs {
+namespace {
+
+constexpr Duration longest_queue = 10ms;
+constexpr Duration age_of_a_stale_measurement = 1s;
+
+}  // namespace
+
+Task<Result<bool>> PatchWindow::Share::send(Task<Result<bool>> command) {
+  {
+    auto first_in_line = co_await line_.acquire();
+    while (!has_basic_room() && !window_.has_extra_room()) co_await ended_.wait();
+  }
+  const bool is_extra = window_.has_extra_room();
+  uint32_t& count = is_extra ? window_.extra_in_flight_ : basic_;
+  ++count;
+  Semaphore::Permit permit;
+  if (!is_extra) permit = co_await window_.basic_.acquire();
+  Result<bool> won = co_await window_.measure(std::move(command));
+  --count;
+  ended_.notify_all();
+  co_return won;
+}
+
+bool PatchWindow::has_extra_room() {
+  if (runtime_.now() > measured_at_ + age_of_a_stale_measurement) width_ = narrowest;
+  return narrowest + extra_in_flight_ < width_;
+}
+
+// It widens by one with each answer, and narrows at once.
+Task<Result<bool>> PatchWindow::measure(Task<Result<bool>> command) {
+  const Instant sent = runtime_.now();
+  const uint32_t queued = ++in_flight_;
+  Result<bool> won = co_await command;
+  --in_flight_;
+  measured_at_ = runtime_.now();
+  const int64_t bearable = queued * longest_queue / std::max<Duration>(measured_at_ - sent, 1us);
+  width_ = uint32_t(std::clamp<int64_t>(bearable, narrowest, std::min(width_ + 1, widest)));
+  co_return won;
+}
+
+}  // namespace atsfs
