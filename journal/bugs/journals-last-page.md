@@ -20,7 +20,7 @@ lies beside it and is lost with it. So it must be a mark in the slot, behind a f
 time for each host. That has not been built.
 
 **Test.** `LastJournalPage.IsMendedIfABitIsWrongInEachCopy` and the next read zeros without the fix, as does
-`test_the_loss_of_a_journals_last_page_is_not_silent`. `LastJournalPage.IsStillLostInSilenceIfBothCopiesAreDestroyed` expects the failure.
+`test_the_loss_of_a_journals_last_page_is_not_silent`. `LastJournalPage.IsStillLostIfBothCopiesAreDestroyed` expects the loss. In a [filled journal](../filled-journals.md) it is no longer silent.
 
 **Cost.** Some milliseconds to read a page that has this volume's number and a bad checksum.
 

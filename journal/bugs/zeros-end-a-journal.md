@@ -11,7 +11,7 @@ Broken: P1 and P10. Fixed. Found by the tester of the fixes to takeovers.
 **Test.** `a_wiped_copy_is_not_the_end_of_a_journal`. Without the guard `zeros_show_no_end`, synced data reads as zeros.
 
 **Cost.** The earlier bug is open again for a ring that has not been filled once: `test_one_copy_of_a_new_journal_is_enough_for_a_takeover`. A format that wrote an empty page to
-every place would close it.
+every place would close it, and [hosts now do that](../filled-journals.md).
 
 **Attacks.** Only by reading and in the simulator: the scenario and its three neighbours are green in 30 seeds each, and red without their guards. Nothing was found. An array that brings
 back an older page in one copy, while the other cannot be read, would still end the journal there; that was not tried.

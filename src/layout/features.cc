@@ -24,6 +24,8 @@ std::string name_of(Feature feature) {
       return "snapshots";
     case Feature::settings_note:
       return "settings_note";
+    case Feature::filled_journals:
+      return "filled_journals";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }

@@ -20,7 +20,8 @@ enum class Feature : uint8_t {
   tickets = 9,         // a lease says which guests' memory is current
   snapshots = 10,      // a MiB of a file may have several versions
   settings_note = 12,  // every program keeps the note of the settings, which dates the copy too
-  for_tests = 31,      // adds nothing, and only a build with test hooks can know it
+  filled_journals = 13,  // a slot says how far its journal has a page in every place
+  for_tests = 31,        // adds nothing, and only a build with test hooks can know it
 };
 
 struct Features {
@@ -30,7 +31,7 @@ struct Features {
   static constexpr Features of_the_format() { return {0b11111}; }
   static constexpr Features released() {
     return of_the_format() | of(Feature::handoffs) | of(Feature::stale_guests) |
-           of(Feature::settings_note);
+           of(Feature::settings_note) | of(Feature::filled_journals);
   }
   // A build with test hooks plays a newer version if ATSFS_PLAYS_NEWER is in its environment.
   static Features of_this_program();

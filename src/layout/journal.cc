@@ -95,6 +95,12 @@ std::optional<Bytes> mend_journal_page(std::span<const uint8_t> bytes, const Geo
   return std::nullopt;
 }
 
+bool is_intact_journal_page(std::span<const uint8_t> bytes, const Geometry& geometry,
+                            SlotIndex slot, Sequence sequence) {
+  return !bytes.empty() && verify_envelope(bytes, JournalPage::magic, JournalPage::title,
+                                           geometry.volume_id, geometry.journal(slot, sequence));
+}
+
 JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& geometry,
                                    Incarnation owner, Sequence sequence) {
   for (int copy : {0, 1}) {
@@ -108,18 +114,27 @@ JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& 
     auto page = decode_journal_page(*mended, geometry, owner, sequence);
     if (!page || *page) return {std::move(page), copy};
   }
+  auto is_older = [&](std::span<const uint8_t> bytes) {
+    return is_intact_journal_page(bytes, geometry, owner.slot, sequence);
+  };
   // Zeros show nothing: an array that has lost a page gives them too.
   auto is_unwritten = [&](std::span<const uint8_t> bytes) {
-    if (bytes.empty()) return false;
-    const auto older = verify_envelope(bytes, JournalPage::magic, JournalPage::title,
-                                       geometry.volume_id, geometry.journal(owner.slot, sequence));
-    return older || (is_all_zeros(bytes) && !guard("zeros_show_no_end"));
+    return is_older(bytes) ||
+           (!bytes.empty() && is_all_zeros(bytes) && !guard("zeros_show_no_end"));
   };
   const bool is_unknown = copies[0].empty() || copies[1].empty();
   return {.page = std::nullopt,
           .is_unknown = is_unknown,
           .is_unacknowledged = is_unknown && std::ranges::any_of(copies, is_unwritten) &&
-                               guard("one_copy_shows_the_end")};
+                               guard("one_copy_shows_the_end"),
+          .has_an_older_page = std::ranges::any_of(copies, is_older)};
+}
+
+std::string describe_ruined_end(std::string_view host) {
+  return fmt::format(
+      "the journal of {} ends at a page that is torn or destroyed in both copies, so what it wrote "
+      "to new space in its last two seconds may read as zeros",
+      host);
 }
 
 bool JournalRecord::is_valid(const Geometry& geometry) const {
@@ -192,6 +207,7 @@ Status JournalScan::take(const JournalCopies& copies) {
     if (!gap_ && may_hide_records(found)) {
       return fail(Code::io, "the array cannot read the end of the journal");
     }
+    if (!gap_) is_gap_ruined_ = !found.has_an_older_page;
     gap_ = gap_.value_or(sequence);
     return ok();
   }

@@ -105,6 +105,10 @@ Result<std::optional<JournalPage>> decode_journal_page(std::span<const uint8_t> 
 // checksum proves it. That it may have been cut off does no harm: it might have landed whole.
 std::optional<Bytes> mend_journal_page(std::span<const uint8_t> bytes, const Geometry& geometry);
 
+// Whether these bytes are a page of that place, of whatever lap or life.
+bool is_intact_journal_page(std::span<const uint8_t> bytes, const Geometry& geometry,
+                            SlotIndex slot, Sequence sequence);
+
 // Every page is written twice. An empty span stands for a copy that could not be read.
 using JournalCopies = std::array<std::span<const uint8_t>, 2>;
 
@@ -114,12 +118,16 @@ struct JournalLookup {
   bool is_unknown = false;  // no page was found, but it might be in a copy that could not be read
   // It is unknown, but one copy shows that it was never written there, and so never acknowledged.
   bool is_unacknowledged = false;
+  bool has_an_older_page = false;  // no page was found, and a copy is intact
 };
 
 // The two-copy rule: the first copy that is that very page decides, and a page is absent only if
 // both were read, and neither is or can be mended.
 JournalLookup look_up_journal_page(const JournalCopies& copies, const Geometry& geometry,
                                    Incarnation owner, Sequence sequence);
+
+// For operators.
+std::string describe_ruined_end(std::string_view host);
 
 struct SequencedRecord {
   Sequence sequence;
@@ -149,6 +157,8 @@ class JournalScan {
   // Whether another read of the page at gap() bears it out.
   bool confirms_gap(const JournalCopies& copies) const;
   std::optional<Sequence> gap() const { return gap_; }  // none in a ring that is full
+  // Neither copy there is an intact page. That is normal only in a place that was never filled.
+  bool is_gap_ruined() const { return is_gap_ruined_; }
   std::vector<SequencedRecord>& records() { return records_; }
 
  private:
@@ -159,6 +169,7 @@ class JournalScan {
   Replays replays_;
   Sequence tail_, next_, last_seen_;
   std::optional<Sequence> gap_;
+  bool is_gap_ruined_ = false;
   std::vector<SequencedRecord> records_;
 };
 

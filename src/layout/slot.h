@@ -44,6 +44,8 @@ struct Bulletin {
   // Once it has counted them: likewise the files on which it has a stopped guest. Also apart.
   bool has_counted_guests = false;
   uint32_t stopped_on = 0;
+  // From the tail up to here, each place of the journal has held an intact page. Also apart.
+  Sequence filled_end;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -90,6 +92,7 @@ struct SlotRecord {
     codec(self.version, self.known_features, self.features_in_use, self.mute);
     codec(self.is_joining, self.paths, self.cost_a_host, self.bulletin.overdue_beats);
     codec(self.bulletin.handed_off, self.bulletin.has_counted_guests, self.bulletin.stopped_on);
+    codec(self.bulletin.filled_end);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&
@@ -138,11 +141,13 @@ struct EventRecord {
   std::string victim_name, recoverer_name;
   std::string victim_version;
   uint64_t victim_key = 0, victim_beats = 0;  // from its slot, with Feature::stale_guests
+  // The journal ended at a page that was torn or destroyed in both copies. Nothing tells which.
+  bool end_was_ruined = false;
 
   static void fields(auto& codec, auto& self) {
     codec(self.victim, self.recoverer, self.reason, self.time, self.took, self.records_replayed,
           self.victim_name, self.recoverer_name, self.victim_version);
-    codec(self.victim_key, self.victim_beats);
+    codec(self.victim_key, self.victim_beats, self.end_was_ruined);
   }
   bool is_valid(const Geometry&) const { return reason <= TakeoverReason::stuck; }
   bool is_farewell() const { return victim == recoverer; }

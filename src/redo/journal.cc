@@ -89,6 +89,16 @@ bool Journal::is_held_back(Sequence first, uint32_t count) const {
   return next < until;
 }
 
+void Journal::keep_off(Sequence first) {
+  ATSFS_ASSERT(sent_end_ <= first && !kept_off_);
+  if (guard("journal_waits_for_its_filler")) kept_off_ = first;
+}
+
+void Journal::let_go() {
+  kept_off_.reset();
+  sendable_.notify_all();
+}
+
 bool Journal::may_send_a_batch() const {
   const bool all_wait_for_it = copies_held_back_ > 0 && copies_held_back_ == copies_in_flight_;
   const uint32_t allowed = is_under_pressure() ? max_batches_under_pressure : max_batches_in_flight;
@@ -97,9 +107,10 @@ bool Journal::may_send_a_batch() const {
 
 Task<> Journal::send_batches() {
   while (co_await session_.wait(sendable_)) {
-    while (sent_end_ < end() && may_send_a_batch()) {
+    const Sequence limit = std::min(end(), kept_off_.value_or(end()));
+    while (sent_end_ < limit && may_send_a_batch()) {
       const uint32_t count = session_.geometry().journal_run(
-          sent_end_, std::min<uint64_t>(end() - sent_end_, max_batch_pages));
+          sent_end_, std::min<uint64_t>(limit - sent_end_, max_batch_pages));
       Sequence first = std::exchange(sent_end_, sent_end_ + count);
       if (sent_end_ == end()) last_is_open_ = false;
       session_.background().spawn(write_batch(first, count));

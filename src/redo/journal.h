@@ -57,6 +57,11 @@ class Journal {
   // failed after the deadline: one that waits for the array has no deadline (P8).
   Task<Status> wait_for_checkpoint(Duration deadline);
 
+  // The filler's side: see ring_filler.h. No page from `first` on is sent until let_go().
+  Sequence first_unsent() const { return sent_end_; }
+  void keep_off(Sequence first);
+  void let_go();
+
   uint64_t used_pages() const { return end() - heartbeat_.announced().journal_tail; }
   uint64_t writes() const { return writes_; }
 
@@ -86,6 +91,7 @@ class Journal {
   Heartbeat& heartbeat_;
   std::deque<Unwritten> unwritten_;  // from written_end_ on
   Sequence written_end_, sent_end_;
+  std::optional<Sequence> kept_off_;
   SharedMark written_mark_;
   bool last_is_open_ = false, checkpoint_wanted_ = false;
   std::optional<Duration> checkpoint_failed_at_;  // in healthy time, unless one has worked since

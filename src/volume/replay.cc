@@ -35,8 +35,8 @@ Task<Result<bool>> is_really_the_end(HostSession& session, Incarnation victim,
 }
 
 // A little at a time: this host's guests share its thread and its paths.
-Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Sequence tail,
-                                   JournalScan::Replays replays) {
+Task<Result<JournalScan>> read_journal(HostSession& session, Incarnation victim, Sequence tail,
+                                       JournalScan::Replays replays) {
   for (int attempt = 0; attempt < max_scans; ++attempt) {
     JournalScan scan(session.geometry(), victim, tail, replays);
     while (const uint32_t pages = scan.pages_wanted()) {
@@ -45,9 +45,9 @@ Task<Result<Records>> read_journal(HostSession& session, Incarnation victim, Seq
         CO_TRY(scan.take({run.copy(0, page), run.copy(1, page)}));
       }
     }
-    if (!scan.gap() || !guard("end_of_journal_is_read_again")) co_return std::move(scan.records());
+    if (!scan.gap() || !guard("end_of_journal_is_read_again")) co_return scan;
     CO_ASSIGN(const bool is_whole, co_await is_really_the_end(session, victim, scan));
-    if (is_whole) co_return std::move(scan.records());
+    if (is_whole) co_return scan;
   }
   co_return fail(Code::io, "the end of the journal reads differently each time; check the paths");
 }
@@ -257,9 +257,11 @@ Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, 
                                       JournalScan::Replays replays) {
   // What we read must be what a later recoverer would read, even after a power cut.
   if (guard("flush_before_replay")) CO_TRY(co_await session.flush(Lane::recovery));
-  CO_ASSIGN(Records records, co_await read_journal(session, victim, tail, replays));
+  CO_ASSIGN(JournalScan scan, co_await read_journal(session, victim, tail, replays));
+  const Records& records = scan.records();
 
   Replayed replayed{records.size()};
+  if (scan.is_gap_ruined()) replayed.ruined_end = scan.gap();
   std::map<FileIndex, Records> by_file;
   std::map<RegionIndex, Records> by_region;
   for (const SequencedRecord& entry : records) {

@@ -12,6 +12,7 @@
 #include "lease/stranded_guests.h"
 #include "locks/locks.h"
 #include "names/commits.h"
+#include "redo/ring_filler.h"
 #include "volume/adoption.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
@@ -167,6 +168,8 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
     co_await volume->stop(joined.error().message);
     co_return fail(joined.error());
   }
+  if (options.fills_its_journal && options.reserve_bytes != 0)
+    parts.session.background().spawn(fill_ring(parts.session, parts.heartbeat, parts.journal));
   parts.pool.start();
   parts.sweeper.start();
   parts.images.start();

@@ -41,6 +41,7 @@ struct MountOptions {
   // Peers see the time of a write while its file is open, and a crash does not hide it. That takes
   // a compare-and-write a second for each busy file.
   bool records_times = false;
+  bool fills_its_journal = false;  // unless it is to zero nothing ahead: see redo/ring_filler.h
   bool uses_the_settings_note = false;  // see claim/settings_note.h; only a simulation does not
   // Only a test plays another version.
   std::string version = version_of_this_program();

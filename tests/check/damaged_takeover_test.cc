@@ -87,7 +87,7 @@ TEST(LastJournalPage, IsMendedIfOnlySectorsAfterItsRecordsAreLost) {
 }
 
 // A known issue. A write that is cut off may leave the same, and then a takeover must go on.
-TEST(LastJournalPage, IsStillLostInSilenceIfBothCopiesAreDestroyed) {
+TEST(LastJournalPage, IsStillLostIfBothCopiesAreDestroyed) {
   EXPECT_FALSE(outlasts_damage_to_its_last_page(
       false, [](Bytes& page, int) { std::ranges::fill(page, 0x5A); }));
 }

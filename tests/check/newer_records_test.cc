@@ -130,7 +130,7 @@ TEST(OlderVolumes, AreRefusedWithANextStep) {
 TEST(NewerRecords, TheFullestSlotFitsInItsSector) {
   EXPECT_TRUE(fits_in_sector(
       SlotRecord{.name = std::string(max_host_name_bytes, 'n'),
-                 .bulletin = {.wanted = std::vector<RegionIndex>(max_wanted_regions)},
+                 .bulletin = {.wanted = std::vector<RegionIndex>(regions_wanted_at_once)},
                  .version = std::string(max_version_bytes, 'v')}));
   EXPECT_LE(version_of_this_program().size(), max_version_bytes);
 }

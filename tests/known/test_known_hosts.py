@@ -68,17 +68,6 @@ def test_a_destroyed_map_does_not_keep_a_daemon_from_restarting(cast):
     expect(outlives_a_restart(host, guest), "the guest of a sound image has lost its disk")
 
 
-@known_issue("zeros in one copy of a journal do not show its end")
-def test_one_copy_of_a_new_journal_is_enough_for_a_takeover(cast):
-    lab = cast.lab(hosts=0, stale_window="3s")
-    host, peer = lab.add_host(), lab.add_host()
-    cast.holder(host.mount / "image").do(SAVE)
-    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
-    lab.san.fault("medium-error", op="read", sectors=f"{FIRST_JOURNAL}+2040")
-    host.kill()
-    expect(comes_true(lambda: peer.counters()["takeovers"], 20), "the host is not taken over")
-
-
 @known_issue("nobody is left to abort the connection, and no signal ends the child's wait")
 def test_a_file_export_gives_errors_before_a_killed_keeper_is_replaced(cast):
     host, reader = export_with_a_stuck_notice(cast)

@@ -11,7 +11,7 @@ from test_known_guests import images, wait_until_free, writing
 from imitation import pass_to_a_target
 from known_issues import expect, known_issue
 from machines import VHOST
-from mounted import MiB, opened, run
+from mounted import MiB, opened
 from processes import wait_until
 
 

@@ -14,10 +14,11 @@ TOO_LONG_FOR_CI = "scale_to_256_hosts"
 SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, TOO_LONG_FOR_CI)]
 LONG_ERRORS = 1_000_000_000  # see seeded_run.h
 RESERVE = 50_000_000
+FILLED_JOURNALS = RESERVE + 9_000_000
 TIMED = 10_000_000_000
 # A seed has only so many faults. So a new kind of fault needs more seeds, or the others get rarer.
 THOUSANDS = [1, 1001, 2001, 3001, LONG_ERRORS + 1, LONG_ERRORS + 1001, LONG_ERRORS + 2001,
-             500_000_001, 500_001_001, RESERVE + 1, LONG_ERRORS + 700_000_000 + RESERVE + 1]
+             500_000_001, 500_001_001, RESERVE + 1, LONG_ERRORS + 700_000_000 + RESERVE + 1, FILLED_JOURNALS + 1]
 OTHER_PATHS = [200_000_001, 300_000_001, 400_000_001]
 TIMED_THOUSANDS = [TIMED + 1, TIMED + 1001, TIMED + LONG_ERRORS + 1]
 JOBS = max(2, CORES // 4)

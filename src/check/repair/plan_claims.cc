@@ -158,6 +158,11 @@ void plan_slots(const Wreck& wreck, uint64_t used_blocks, Plan& plan) {
       slot.state = slot.number == 0 ? SlotState::empty : SlotState::left;
     } else if (!old->is_reusable()) {
       plan.say("fence the dead host {}, apply its journal, and free its slot", old->name);
+      const auto journal = wreck.journals.find(index);
+      const auto ruined =
+          journal == wreck.journals.end() ? std::nullopt : journal->second.ruined_end;
+      if (ruined && *ruined < old->bulletin.filled_end)
+        plan.say("go on although {}", describe_ruined_end(old->name));
       slot.state = SlotState::recovered;
       slot.drained = true;
     } else if (used != old->bulletin.used) {

@@ -14,6 +14,7 @@ struct Ring {
   std::map<uint32_t, Pages> lives;  // by the number of the incarnation that wrote them
   std::set<Sector> unreadable;      // in either copy, by the address of the first
   std::set<Sector> intact;          // likewise, whichever life wrote the page
+  std::set<Sector> filled;  // those that are intact, and those with an empty page of no life
 };
 
 Task<Result<Ring>> read_ring(const Reader& reader, SlotIndex slot) {
@@ -27,8 +28,10 @@ Task<Result<Ring>> read_ring(const Reader& reader, SlotIndex slot) {
       const auto mended = mend_journal_page(bytes, geometry);
       if (mended) bytes = *mended;
       if (bytes.empty()) ring.unreadable.insert(geometry.journal(slot, first + index / 2));
+      if (is_intact_journal_page(bytes, geometry, slot, first + index / 2))
+        ring.filled.insert(geometry.journal(slot, first + index / 2));
       const auto envelope = bytes.empty() ? std::nullopt : open_envelope(bytes);
-      if (!envelope || envelope->stamp.author.slot != slot) continue;
+      if (!envelope || !envelope->stamp.author || envelope->stamp.author.slot != slot) continue;
       const Incarnation host = envelope->stamp.author;
       const Sequence sequence{envelope->stamp.version};
       if (geometry.journal(slot, sequence) != geometry.journal(slot, first + index / 2)) continue;
@@ -88,6 +91,7 @@ SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
   }
   // Not knowing is not the same as a gap: the records might be there.
   journal.is_broken |= ring.unreadable.contains(geometry.journal(host.slot, next));
+  if (!ring.filled.contains(geometry.journal(host.slot, next))) journal.ruined_end = next;
   return journal;
 }
 

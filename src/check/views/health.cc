@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "check/views/disk_size.h"
+#include "layout/journal.h"
 #include "layout/region.h"
 
 namespace atsfs::check {
@@ -107,6 +108,17 @@ void warn_of_volume(const VolumeStatus& status, const Reader& reader, Warnings& 
   }
 }
 
+Task<Status> warn_of_ruined_journals(const Reader& reader, Warnings& out) {
+  CO_ASSIGN(const auto events, co_await survey_events(reader));
+  for (const EventRecord& event : events) {
+    if (!event.end_was_ruined || event.time < reader.runtime().wall_time() - missed_for) continue;
+    out.push_back({Health::warning, "journal_end_ruined", describe_ruined_end(event.victim_name),
+                   "a write that is cut off can leave that, and then nothing is lost; if the array "
+                   "has reported damage, check the disks of that host's guests"});
+  }
+  co_return ok();
+}
+
 void count_files(const std::vector<FileView>& files, VolumeStatus& status) {
   for (const FileView& file : files) {
     ++status.indexes_in_use;
@@ -166,6 +178,7 @@ Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
       std::max(status.hosts.used_blocks, std::min(in_files, reader.geometry().data_blocks()));
 
   warn_of_volume(status, reader, status.warnings);
+  CO_TRY(co_await warn_of_ruined_journals(reader, status.warnings));
   if (!reader.superblock().timed_fencing) {
     CO_ASSIGN(const bool is_reserved, co_await reader.device().is_reserved());
     if (!is_reserved) {

@@ -112,7 +112,8 @@ struct Render {
             FIELD(overdue_beats),
             FIELD(handed_off),
             FIELD(has_counted_guests),
-            FIELD(stopped_on)};
+            FIELD(stopped_on),
+            FIELD(filled_end)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),     FIELD(key),
@@ -127,7 +128,7 @@ struct Render {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),
             FIELD(time),        FIELD(took),           FIELD(records_replayed),
             FIELD(victim_name), FIELD(recoverer_name), FIELD(victim_version),
-            FIELD(victim_key),  FIELD(victim_beats)};
+            FIELD(victim_key),  FIELD(victim_beats),   FIELD(end_was_ruined)};
   }
   static Json of(const JournalRecord& record) {
     return {FIELD(change), FIELD(file),  FIELD(plane),         FIELD(file_tenure), FIELD(logical),

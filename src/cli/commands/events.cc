@@ -31,11 +31,14 @@ Task<Result<int>> list_events(bool json, const check::Reader& reader) {
                     {"recoverer", event.recoverer_name},
                     {"reason", check::name_of(event.reason)},
                     {"took_seconds", in_seconds(event.took)},
-                    {"records_replayed", event.records_replayed}});
+                    {"records_replayed", event.records_replayed},
+                    {"journal_end_ruined", event.end_was_ruined}});
     const std::string version =
         event.victim_version.empty() ? "" : " (" + event.victim_version + ")";
     table.push_back({local_time(event.time), event.victim_name + version, event.recoverer_name,
-                     format_duration(event.took), fmt::format("{} records", event.records_replayed),
+                     format_duration(event.took),
+                     fmt::format("{} records{}", event.records_replayed,
+                                 event.end_was_ruined ? ", up to a ruined page" : ""),
                      explain(event.reason)});
   }
   if (json) {

@@ -38,8 +38,10 @@ struct Options {
   std::string metrics{default_metrics_address};
   std::string subtype = "atsfs";
   bool background = false, verbose = false;
-  MountOptions mount{
-      .reserve_bytes = std::nullopt, .records_times = true, .version = version_and_commit()};
+  MountOptions mount{.reserve_bytes = std::nullopt,
+                     .records_times = true,
+                     .fills_its_journal = true,
+                     .version = version_and_commit()};
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
   size_t sessions = 4;
   std::optional<size_t> workers;
