@@ -322,9 +322,12 @@ Task<Result<bool>> try_lock(Filesystem& filesystem, Opening& opening, ByteLock l
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     granted = co_await locks->try_lock(*opening.handle, lock, waiter);
     // Nobody can have a lock from a damaged record, and a resume enters what a fence has kept out.
-    stays_here = lock.is_qemus() && !file.locks->conflict_with(lock) &&
-                 (failed_with(granted, Code::damaged) ||
-                  (failed_with(granted, Code::fenced) && is_guests_writer(filesystem, opening)));
+    // A tool that only reads must be able to copy an image off a full array.
+    stays_here =
+        lock.is_qemus() && !file.locks->conflict_with(lock) &&
+        (failed_with(granted, Code::damaged) ||
+         (failed_with(granted, Code::no_space) && !opening.handle->token().is_open_for_writing) ||
+         (failed_with(granted, Code::fenced) && is_guests_writer(filesystem, opening)));
   }
   if (stays_here) {
     CO_TRY(co_await change_table(opening, [=](ByteLocks& locks) { locks.lock(lock); }));

@@ -170,7 +170,10 @@ Task<Status> JournalledMap::checkpoint(std::vector<std::shared_ptr<JournalledMap
   }
   PagesWritten progress = PagesWritten::neither_copy;
   Status status;
-  if (guard("journal_before_map")) status = co_await context.journal.flush(lane);
+  Sequence reflected;
+  for (JournalledMap* map : changed) reflected = std::max(reflected, map->last_record_);
+  if (guard("journal_before_map"))
+    status = co_await context.journal.flush_at_least(reflected, lane);
   for (JournalledMap* map : changed) {
     if (status) status = co_await map->write_new_pages(lane);
   }

@@ -70,8 +70,11 @@ Task<Status> Journal::written(Sequence end) {
   co_return session_.alive();
 }
 
-Task<Status> Journal::flush(Lane lane) {
-  CO_TRY(co_await written(end()));
+Task<Status> Journal::flush(Lane lane) { co_return co_await flush_at_least(end(), lane); }
+
+Task<Status> Journal::flush_at_least(Sequence needed, Lane lane) {
+  const Status all = co_await written(end());
+  if (!failed_with(all, Code::no_space) || !is_written(needed)) CO_TRY(all);
   co_return co_await session_.barrier(lane);
 }
 

@@ -45,6 +45,8 @@ class Journal {
   Task<Status> written(Sequence end);
   // Waits for every record so far, and makes durable what failed changes have left.
   Task<Status> flush(Lane lane);
+  // As flush(), but a full array may refuse the records from `needed` on.
+  Task<Status> flush_at_least(Sequence needed, Lane lane);
 
   // The checkpointer's side: take a mark, checkpoint everything, and then advance to it.
   Task<Status> wait_until_checkpoint_due(Duration period);

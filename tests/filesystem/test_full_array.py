@@ -5,9 +5,14 @@ import time
 import pytest
 from cast import outcome, place_of_write
 
-from mounted import MiB
+from mounted import MiB, run
 
 LONGEST_PAUSE_OF_THE_JOURNAL = 1
+
+
+def refuse_the_journal(lab, host):
+    table = lab.json("inspect", lab.url, "lease", "/")["records"][0]["sector"]
+    return lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}")
 
 
 @pytest.mark.parametrize("call", ["os.ftruncate(f, MiB)", "os.ftruncate(f, 9 * MiB)",
@@ -42,8 +47,7 @@ def test_a_refused_append_does_not_land_before_the_record_that_takes_it_back(cas
     lab = cast.lab()
     host, peer = lab.hosts
     writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
-    table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
-    full = lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}")
+    full = refuse_the_journal(lab, host)
     assert outcome(writer, "os.write(f, b'B')", seconds=60) == "ENOSPC"
     refused = {event["ranges"][0][0] for event in lab.san.audit()
                if event.get("op") == "write" and event["status"] == "no_space"}
@@ -55,3 +59,27 @@ def test_a_refused_append_does_not_land_before_the_record_that_takes_it_back(cas
     host.kill()
     lab.atsfs("evict", peer.mount, host.name)
     assert (peer.mount / "log").read_bytes() == b"A"
+
+
+def test_qemu_img_reads_an_image_while_the_array_is_full(cast):
+    lab = cast.lab(hosts=1)
+    image, copy = lab.hosts[0].mount / "image", lab.directory / "copy"
+    image.write_bytes(b"A" * MiB)
+    lab.wait_for_release("image")
+    full = lab.san.fault("no-space")
+    done = run("qemu-img", "convert", "-U", "-f", "raw", image, copy, check=False, timeout=300)
+    lab.san.clear(full)
+    assert done.returncode == 0, done.stderr
+    assert copy.read_bytes() == b"A" * MiB
+
+
+def test_an_image_is_released_although_anothers_record_is_refused(cast):
+    lab = cast.lab()
+    host, peer = lab.hosts
+    moving, growing = (cast.holder(host.mount / name).do("os.write(f, b'A' * 4096)") for name in ("moving", "growing"))
+    refuse_the_journal(lab, host)
+    moving.do("os.pwrite(f, b'B' * 4096, 0)")
+    assert outcome(growing, "os.pwrite(f, b'A' * 4096, MiB)", seconds=60) == "ENOSPC"
+    assert outcome(moving, "os.pwrite(f, b'C' * 4096, 0); os.close(f)", seconds=60) is None
+    cast.holder(peer.mount / "moving").do("os.pwrite(f, b'D', 0)")
+    assert (peer.mount / "moving").read_bytes() == b"D".ljust(4096, b"C")

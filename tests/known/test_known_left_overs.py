@@ -138,17 +138,6 @@ def test_a_target_is_not_refused_when_another_guest_of_its_shared_disk_is_saved(
     expect(comes_true(lambda: target.status() == "running", 8), "the target does not run")
 
 
-@known_issue("a lock is recorded on the LUN")
-def test_qemu_img_reads_an_image_while_the_array_is_full(cast):
-    lab = cast.lab(hosts=1)
-    (image,) = images(lab)
-    lab.wait_for_release("disk")
-    full = lab.san.fault("no-space")
-    done = run("qemu-img", "convert", "-U", "-f", "raw", image, lab.directory / "copy", check=False, timeout=300)
-    lab.san.clear(full)
-    expect(done.returncode == 0, done.stderr)
-
-
 @known_issue("nothing shows whether a target has received a guest")
 def test_a_guest_migrates_elsewhere_after_its_waiting_targets_host_was_fenced(cast):
     lab = cast.lab(hosts=3)
