@@ -44,9 +44,15 @@ class Plan {
   template <typename Page>
   void put_leaf_or_header(const MapPage<Page>& page) {
     if (!page.is_new) return put(page);
+    put_new(Stage::new_leaves, page.page, page.address, Page::first_version);
+  }
+
+  // Both copies at once, for a page that nothing names before a later stage.
+  template <typename Page>
+  void put_new(Stage stage, const Page& page, PageAddress address, uint64_t version) {
     Bytes bytes(page_bytes);
-    encode(page.page, geometry_, page.address.copies[0], {Page::first_version}, bytes);
-    for (Sector copy : page.address.copies) stages_[size_t(Stage::new_leaves)][copy] = bytes;
+    encode(page, geometry_, address.copies[0], {version}, bytes);
+    for (Sector copy : address.copies) stages_[size_t(stage)][copy] = bytes;
   }
 
   // False if that copy of a page is to be written anyway.

@@ -27,13 +27,12 @@ class MapPlanner {
     co_return co_await for_each_index(wreck_.reader.runtime(), files.size(), work);
   }
 
-  // After run(): whether an intact region has a block in use that no map names.
-  bool has_found_a_leak() const {
-    BlockSet leaked = marked_used_;
-    leaked.subtract(claimed_);
-    return leaked.count() > 0;
-  }
+  // After run(): those that an intact region has in use, or free, and that no map names.
+  BlockSet leaked() const { return unclaimed_of(marked_used_); }
+  BlockSet free() const { return unclaimed_of(marked_free_); }
+  bool has_found_a_leak() const { return leaked().count() > 0; }
 
+  bool has_lost_a_page = false;
   BlockSet used, contested;
   std::set<std::string> claimants;  // of the blocks to give up
 
@@ -42,6 +41,11 @@ class MapPlanner {
     Incarnation writer;
     Records records;
   };
+
+  BlockSet unclaimed_of(BlockSet blocks) const {
+    blocks.subtract(claimed_);
+    return blocks;
+  }
 
   Task<Result<Unapplied>> records_for(FileFate& file) {
     const Found<LeaseRecord>& lease = wreck_.catalog.at(file.id.index).lease;
@@ -165,7 +169,8 @@ class MapPlanner {
 
   // Each of the next five returns whether the page must be written.
   template <typename Page>
-  static bool mend_copies(FileFate& file, const MapPage<Page>& page) {
+  bool mend_copies(FileFate& file, const MapPage<Page>& page) {
+    has_lost_a_page |= page.mirror == Mirror::lost && !file.is_deleted;
     file.lost_data |= page.mirror == Mirror::lost || page.mirror == Mirror::disagrees;
     return page.journal_is_ahead || page.mirror != Mirror::intact;
   }
@@ -421,6 +426,8 @@ Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan) {
                    format_size(planner.contested.count() * block_bytes),
                    fmt::join(again.claimants, ", "));
   }
+  if (planner.has_lost_a_page)
+    keep_unclaimed_blocks(wreck, planner.leaked(), planner.free(), planner.used, fates, plan);
   co_return std::move(planner.used);
 }
 

@@ -27,6 +27,11 @@ Task<Result<Fates>> find_files(const Wreck& wreck);
 // Code::damaged if a block would still have two claimants.
 Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan);
 
+// Makes one new file of the blocks that a lost map page may have named, for plan_names() to set
+// aside. Its map takes blocks of `free`. All that it keeps are added to `used`.
+void keep_unclaimed_blocks(const Wreck& wreck, const BlockSet& unclaimed, const BlockSet& free,
+                           BlockSet& used, Fates& fates, Plan& plan);
+
 // The blocks that plan_maps() would keep, whoever else claims them.
 Task<Result<BlockSet>> blocks_in_maps(const Wreck& wreck, Fates fates);
 
