@@ -1,0 +1,66 @@
+# Faults of files that no host can cure
+
+Most proofs have one form: two histories look the same to the daemon, and need different answers. Each names what it assumes, which is where to attack it.
+What they say of Linux is from the entries that they link to. "Host" means an unchanged kernel with our daemon; a filesystem in the kernel would not have the five that come from FUSE.
+
+## An append or a truncate that got ENOSPC lands after a crash
+
+The array takes one copy of the record, and from then on refuses every write. The host dies after its answer. In another history both copies landed, the call succeeded,
+and the array then lost the write of one copy. The LUN is the same, and there the replay must apply the record, so it does here. No later write can undo it, since none is taken.
+
+That leaves the choice of answer. Success would vouch for a record with one copy, whose loss no takeover would notice. To wait holds the file, and [its directory](bugs/refused-append-lands.md), until the array has room.
+Even with both copies refused, an earlier attempt whose reply was lost may have landed. **It assumes** that a full array must give ENOSPC and not a hang, which is what lets QEMU pause a guest.
+Test: `test_an_append_that_gets_enospc_does_not_land_after_a_crash`.
+
+## A failed asynchronous write of over 1 MiB leaves zeros and its later pieces
+
+The kernel sends it as several requests, with nothing to show that they are [one call](bugs/failed-piece-leaves-zeros.md). So the daemon sees a write that fails, and then one that begins where that would have ended.
+Two calls of a guest, the second after the array has room again, send the same. There the second must succeed (P7), and here it must fail. No limit of time parts them, since the kernel may hold a piece back for any time.
+Nor is there any way to hide the piece until the call has ended, of which we never hear. **It assumes** P7: an array with room again refuses nothing. Test: `test_an_asynchronous_append_that_fails_leaves_no_zeros`.
+
+## `ftruncate` gives `EINTR` once
+
+When an asynchronous write fails, even by a bad pointer of which we never hear, the kernel [truncates the file](appends.md) to the size that it remembers. That request equals the program's own `ftruncate` to that size in every field.
+If the size is stale, the first must not be carried out, since it cuts off answered writes, and the second must. To ignore it with success lies to the program. So the only answer that is right for both is a refusal that changes nothing; the program
+repeats its call, and the kernel does not. **It assumes** that the kernel's size can be stale, which a fence makes unavoidable. Test: `test_a_resumed_program_takes_back_its_own_growth`.
+
+## A lock on a directory excludes only on its own host
+
+FUSE has [no lock operation for directories](bugs/lock-on-a-directory.md). Two hosts that list a directory and two that lock it send the same requests, and the kernel grants the lock by itself.
+So whatever stops the second lock must stop the second `opendir`. **It assumes** that two hosts may have a directory open. Test: `test_a_lock_on_a_directory_keeps_out_a_peer`.
+
+## An asynchronous read at the old end finds nothing
+
+The kernel [answers it from its own size](bugs/asynchronous-read-at-an-old-end.md), and sends nothing. So that size must have risen before the peer's append is answered. Either the peer waits for every host that has the file open, and for a paused
+one for ever, since even its takeover does not reach its kernel. Or the kernel keeps a size that is too great, and then `fstat` lies, or resets it. **It assumes** that a stalled reader holds up no writer (P9). Test: `test_an_asynchronous_read_finds_what_a_peer_has_appended`.
+
+## Mappings, `sendfile` and `splice` are late
+
+The kernel [serves a cached page without asking](bugs/cached-pages-outlast-a-pause.md), and only a running process on that host can drop it. So the peer's write must wait for that process, as above, or no page may ever be cached, and then `mmap`,
+`sendfile` and running a program all fail. **It assumes** P9, and that those must work. Test: `test_sendfile_on_a_stopped_host_gives_no_old_bytes`.
+
+## An overlay with no locks starts on a running guest's disk
+
+A QEMU opens a file only to read, takes no lock, and writes another file. If the second is an overlay of the first, it must be refused. If it is a backup appliance's own disk, it must not.
+The link [may exist only in QEMU's memory](bugs/overlay-without-locks.md), so the calls and the bytes are the same. **It assumes** that such appliances must work. Test: `test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk`.
+
+## `format` misses a little data on a thick LUN
+
+Take any sector that a format of a blank LUN does not read. A LUN with data only there gives the same answers, unless the array says what has been written, and a thick one does not.
+So only a format that reads everything can be sure, and 200 TiB take over two days at 1 GiB/s. **It assumes** that a format must end in minutes. [What is found](bugs/format-reads-three-places.md) has a test; this remainder has none.
+
+## Both copies of a record are destroyed
+
+A root page or a journal's last page is the only place that says where in a file a block belongs. A block holds only its guest's bytes, so the same blocks in another order leave the same LUN
+once those copies are gone. A third copy moves the limit and does not remove it. So a repair keeps such a file's blocks, but not their order.
+
+Nor can a takeover know whether a ruined last page was answered: [a write that is cut off leaves the same](bugs/journals-last-page.md). So it [warns](filled-journals.md), and goes on.
+**That assumes** that a first write takes one round trip; a mark in the slot after each would tell the two apart, but bring nothing back. Test: `LastJournalPage.IsStillLostIfBothCopiesAreDestroyed`.
+
+## qcow2 loses flushed data to a torn table
+
+QEMU rewrites a whole table in place to add one entry. If the array leaves garbage there and the host dies, the table's other entries are gone: 100 of 100 flushed writes were. To us that is an overwrite of whole pages, equal to a raw guest's.
+Once the old bytes and the host's memory are both gone, only a copy that was durable before the overwrite was sent can bring them back. One that is sent beside it can be torn too, or not arrive.
+So every overwrite would take two round trips, or go to a new place and need a record. To do that only for tables means parsing qcow2, whose header a raw guest can forge, though only to its own cost; that is
+the weakest point of this proof. **It assumes** that an overwrite is one command, and that atsfs does not interpret images. Any disk that tears with garbage does the same, and a raw image loses nothing.
+Test: `test_a_torn_table_costs_a_qcow2_guest_nothing_that_it_has_flushed`.
