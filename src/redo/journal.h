@@ -45,6 +45,8 @@ class Journal {
   Task<Status> written(Sequence end);
   // Waits for every record so far, and makes durable what failed changes have left.
   Task<Status> flush(Lane lane);
+  // As flush(), but a full array may refuse the records from `needed` on.
+  Task<Status> flush_at_least(Sequence needed, Lane lane);
 
   // The checkpointer's side: take a mark, checkpoint everything, and then advance to it.
   Task<Status> wait_until_checkpoint_due(Duration period);
@@ -56,6 +58,11 @@ class Journal {
   // For a writer that is out of room, here or in memory. Code::not_ready once a checkpoint has
   // failed after the deadline: one that waits for the array has no deadline (P8).
   Task<Status> wait_for_checkpoint(Duration deadline);
+
+  // The filler's side: see ring_filler.h. No page from `first` on is sent until let_go().
+  Sequence first_unsent() const { return sent_end_; }
+  void keep_off(Sequence first);
+  void let_go();
 
   uint64_t used_pages() const { return end() - heartbeat_.announced().journal_tail; }
   uint64_t writes() const { return writes_; }
@@ -86,6 +93,7 @@ class Journal {
   Heartbeat& heartbeat_;
   std::deque<Unwritten> unwritten_;  // from written_end_ on
   Sequence written_end_, sent_end_;
+  std::optional<Sequence> kept_off_;
   SharedMark written_mark_;
   bool last_is_open_ = false, checkpoint_wanted_ = false;
   std::optional<Duration> checkpoint_failed_at_;  // in healthy time, unless one has worked since

@@ -10,6 +10,7 @@
 #include "locks/locks.h"
 #include "names/commits.h"
 #include "names/replaced_file.h"
+#include "redo/ring_filler.h"
 #include "volume/adoption.h"
 #include "volume/attach.h"
 #include "volume/checkpointer.h"
@@ -154,6 +155,8 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
     co_await volume->stop(joined.error().message);
     co_return fail(joined.error());
   }
+  if (options.fills_its_journal && options.reserve_bytes != 0)
+    parts.session.background().spawn(fill_ring(parts.session, parts.heartbeat, parts.journal));
   parts.pool.start();
   parts.sweeper.start();
   parts.images.start();

@@ -101,9 +101,9 @@ struct Render {
             FIELD(shorter_grace), FIELD(is_retiming),  FIELD(version_of_copy)};
   }
   static Json of(const Bulletin& record) {
-    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),   FIELD(held_blocks),
-            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry), FIELD(wanted),
-            FIELD(overdue_beats), FIELD(handed_off)};
+    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),      FIELD(held_blocks),
+            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry),    FIELD(wanted),
+            FIELD(overdue_beats), FIELD(handed_off),   FIELD(filled_end)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),    FIELD(key),
@@ -118,7 +118,7 @@ struct Render {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),
             FIELD(time),        FIELD(took),           FIELD(records_replayed),
             FIELD(victim_name), FIELD(recoverer_name), FIELD(victim_version),
-            FIELD(victim_key),  FIELD(victim_beats)};
+            FIELD(victim_key),  FIELD(victim_beats),   FIELD(end_was_ruined)};
   }
   static Json of(const JournalRecord& record) {
     return {FIELD(change), FIELD(file),  FIELD(plane),         FIELD(file_tenure), FIELD(logical),
