@@ -15,4 +15,4 @@ By someone who wrote none of it. No seed or workload was changed. One wait is lo
 
 Of the 44 cases in `test_names.py` and `test_stale_guests.py` that need no libvirt, 39 fail on the programs of 798fa8f. The other five
 guard a rightful guest. The new scenarios and the mutations were read, and not run. No promise is weaker in its words, but a guest
-that was once on a host that is away may now [need a command](../../docs/guests.md#migrating-after-a-takeover) to be restored.
+that was once on a host that is away may now [need a command](../../docs/guests.md#tickets) to be restored.

@@ -120,7 +120,7 @@ Task<> ImageDisk::restore() {
 
   // At once, and not when the rings start: the guest may be paused.
   const Status status = co_await claim({RingState::running});
-  if (status) co_return;
+  if (status) co_return write_owed_ticket();
   die(status.error());
   co_await close();
 }
@@ -173,7 +173,7 @@ Task<Status> ImageDisk::keep_looking(Error failure) {
 }
 
 Task<> ImageDisk::disconnect() {
-  co_await reviving_.wait_until_fewer_than(1);
+  co_await catching_up_.wait_until_fewer_than(1);
   if (hold_ && record_.is_holding()) {
     // Or the same guest could come back, as one that had flushed.
     if (const Status ended = co_await end_tenure(); !ended) refuse(ended.error());
@@ -185,7 +185,7 @@ Task<> ImageDisk::disconnect() {
 }
 
 Task<> ImageDisk::leave() {
-  co_await reviving_.wait_until_fewer_than(1);
+  co_await catching_up_.wait_until_fewer_than(1);
   co_await close();
 }
 
@@ -351,7 +351,7 @@ Task<Status> ImageDisk::learn_note() {
 
 // A paused guest can be migrated with no further word to us.
 Task<Disk::Stop> ImageDisk::pause() {
-  co_await reviving_.wait_until_fewer_than(1);
+  co_await catching_up_.wait_until_fewer_than(1);
   if (record_.state != serving) co_return std::nullopt;
   if (has_unflushed_writes()) {
     Status flushed = co_await sync();
@@ -363,7 +363,7 @@ Task<Disk::Stop> ImageDisk::pause() {
 
 // If the guest no longer holds the image, the last daemon died in here, and we do the rest.
 Task<Disk::Stop> ImageDisk::hand_over() {
-  co_await reviving_.wait_until_fewer_than(1);
+  co_await catching_up_.wait_until_fewer_than(1);
   if (!record_.token || record_.fails_requests()) co_return std::nullopt;
   Instant started = host_.loop().now();
   Task<Status> ending = record_.is_holding() ? end_tenure() : open();
@@ -448,10 +448,14 @@ void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
   if (is_suspended()) disks.back().conclude = std::bind_front(&ImageDisk::conclude, this);
 }
 
+void ImageDisk::hold_suspended() {
+  if (hold_) abandoning_.spawn(ImageHold::abandon(std::move(hold_), catching_up_));
+  hold_ = restore_hold(/*with_its_lease=*/true);
+}
+
 Result<Handle*> ImageDisk::attach() {
   if (!is_suspended()) return fail(Code::superseded, "{}", record_.refusal);
-  if (hold_) abandoning_.spawn(ImageHold::abandon(std::move(hold_)));
-  hold_ = restore_hold(/*with_its_lease=*/true);
+  hold_suspended();
   TRY(hold_->lock(record_.token->access, record_.guest.id));
   return &hold_->handle();
 }
@@ -462,6 +466,7 @@ void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
     record_.token = hold_->handle().token();
     record_.refusal.clear();
     record_.enter(serving);
+    write_owed_ticket();
   } else {
     hold_->unlock();
     if (!refusal->is_final()) return;

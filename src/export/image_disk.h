@@ -73,6 +73,7 @@ class ImageDisk final : public Disk {
   bool has_unflushed_writes() const { return flushed_changes_ != changes_; }
   bool is_suspended() const;
   bool may_be_resumed() const;
+  void hold_suspended();
   Result<Handle*> attach();
   void conclude(const std::optional<Refusal>& refusal);
   Task<Status> open();
@@ -85,6 +86,7 @@ class ImageDisk final : public Disk {
   void show(Credential credential);
   Task<> revive(RingMark rings);
   Task<> go_on(bool keeps_its_ticket);
+  void write_owed_ticket();
   Task<> finish_hand_over();
   Task<Status> claim(RingMark rings, bool keeps_its_ticket = false);
   Task<Status> begin_tenure();
@@ -112,7 +114,7 @@ class ImageDisk final : public Disk {
   GuestDisk guest_disk_{queue_};
   bool leaving_ = false;  // this daemon is, which is no state of the export
   Signal hold_may_end_{host_.loop()};
-  TaskGroup reviving_{host_.loop()};  // at most one revive()
+  TaskGroup catching_up_{host_.loop()};  // on a ticket; requests and stops wait for that
   TaskGroup abandoning_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;
   Duration last_claim_{}, last_hand_over_{};

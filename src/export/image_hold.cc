@@ -61,9 +61,11 @@ Task<Status> ImageHold::release() {
 
 void ImageHold::unlock() { locks_->drop_opening({uintptr_t(this)}); }
 
-Task<> ImageHold::abandon(std::unique_ptr<ImageHold> hold) {
+Task<> ImageHold::abandon(std::unique_ptr<ImageHold> hold, TaskGroup& its_users) {
+  hold->unlock();
   hold->handle_->keep_token({});
   co_await hold->link_watch_.remove(*hold->handle_);
+  co_await its_users.wait_until_fewer_than(1);
   hold.reset();
 }
 

@@ -24,7 +24,7 @@ class ImageHold {
   void unlock();
   // One of these must come before destruction. The second is for one that a resume replaces.
   Task<> close();
-  static Task<> abandon(std::unique_ptr<ImageHold> hold);
+  static Task<> abandon(std::unique_ptr<ImageHold> hold, TaskGroup& its_users);
 
  private:
   ByteLock lock_on(ByteRange range, bool exclusive, pid_t guest) const;

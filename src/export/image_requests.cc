@@ -21,7 +21,7 @@ Task<Status> ImageDisk::serve(GuestRequest& request) {
   const bool is_change = operation == Operation::write || operation == Operation::discard;
   for (;;) {
     while (record_.is_dead() && holds_requests()) co_await hold_may_end_.wait();
-    if (reviving_.running() > 0) co_await reviving_.wait_until_fewer_than(1);
+    if (catching_up_.running() > 0) co_await catching_up_.wait_until_fewer_than(1);
     CO_TRY(admit());
     const uint64_t covered = changes_;
     Status status = co_await request.apply_to(hold_->handle());

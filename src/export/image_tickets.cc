@@ -34,7 +34,7 @@ void ImageDisk::note_token(const Token& token) {
   if (rings && record_.state == refused && !leaving_) {
     record_.refusal.clear();
     record_.enter(connected);
-    reviving_.spawn(revive(*rings));
+    catching_up_.spawn(revive(*rings));
   }
   save();
 }
@@ -57,14 +57,16 @@ Task<> ImageDisk::revive(RingMark rings) {
 
 // It has kept the lease through a stop that may have been a switchover, or a save.
 Task<> ImageDisk::go_on(bool keeps_its_ticket) {
-  if (record_.state == serving) co_await host_.link_watch().note_start(hold_->handle());
-  const bool is_attached = hold_ && hold_->handle().token().has_run;
-  const std::unique_ptr<ImageHold> suspended =
-      is_attached ? nullptr : restore_hold(/*with_its_lease=*/true);
-  Handle& image = (is_attached ? hold_ : suspended)->handle();
-  if (keeps_its_ticket) tickets::keep_ticket(image);
-  co_await tickets::go_on(image);
-  if (suspended) co_await suspended->close();
+  if (!hold_ || !hold_->handle().token().has_run) hold_suspended();
+  co_await host_.link_watch().note_start(hold_->handle());
+  if (keeps_its_ticket) tickets::keep_ticket(hold_->handle());
+  co_await tickets::go_on(hold_->handle());
+}
+
+// It has gone on while its host was fenced. If the new ticket waited for its next write, a
+// migration that began meanwhile would be given the old one.
+void ImageDisk::write_owed_ticket() {
+  if (record_.token->guest.drawn != Ticket{}) catching_up_.spawn(tickets::go_on(hold_->handle()));
 }
 
 // The last daemon may have died before its release, and only that enters the guest's ticket.

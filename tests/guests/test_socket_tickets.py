@@ -88,7 +88,7 @@ def test_a_guest_is_restored_although_its_daemon_died_as_it_was_saved(fleet, sou
     source.host.start()
     wait_until(saved.exists, "the save", 120)
     end(source)
-    restore(fleet, saved).run(READ.format("A"))
+    assert restore(fleet, saved).attempt(READ.format("A"))[0] == 0
 
 
 def test_the_left_over_target_of_a_paused_guest_is_not_cleared_by_a_second_migration(fleet, source):
@@ -135,6 +135,7 @@ def test_a_guest_that_resets_its_disk_during_the_copy_arrives_with_no_ring(fleet
     target.wait_for_migration("completed")
     end(source)
     set_driver(target, "bind")
+    assert verdict_on(target) == "serving"
     target.run(READ.format("B"))
 
 
