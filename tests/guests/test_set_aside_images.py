@@ -31,7 +31,7 @@ def export_and_set_aside(lab, kind, path):
     stranger.close()
     lab.atsfs("check", lab.url, "--repair", "--yes")
     host.start()
-    aside, = (host.mount / "lost+found").iterdir()
+    aside, = (path for path in (host.mount / "lost+found").iterdir() if "unclaimed-blocks" not in path.name)
     return aside
 
 
