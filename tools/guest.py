@@ -64,13 +64,14 @@ class Guest:
             self.process = subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", *wrapper, "qemu-system-x86_64",
                  "-nodefaults", "-no-user-config", "-no-reboot", "-display", "none",
-                 "-accel", "tcg,tb-size=128", "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt",
+                 "-cpu", "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt",
                  "-smp", processors, "-m", memory, "-machine", "pc,memory-backend=ram",
                  "-object", f"memory-backend-memfd,id=ram,size={memory},share=on",
                  "-kernel", kernel(suite), "-initrd", initramfs, "-serial", "stdio",
                  "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}",
                  "-chardev", f"socket,id=qmp,fd={far_end.fileno()}",
-                 "-mon", "chardev=qmp,mode=control", *map(str, arguments)],
+                 "-mon", "chardev=qmp,mode=control", *map(str, arguments),
+                 "-accel", "tcg,tb-size=128"],  # last, since QEMU takes the first that it is given
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                 pass_fds=[far_end.fileno()], bufsize=0)
         self._negotiated = False

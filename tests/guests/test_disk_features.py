@@ -248,7 +248,8 @@ def test_a_guest_is_told_of_a_resize_after_its_qemu_has_reconnected(make_fleet):
 def test_export_uses_a_queue_for_each_processor(make_fleet):
     fleet = make_fleet(hosts=1)
     fleet.create_image(VHOST)
-    machine = fleet.boot(fleet.lab.hosts[0], VHOST, arguments=["-smp", "2"])
+    # With a thread for each processor, some boots fail: see journal/bugs/emulated-host-does-not-boot.md.
+    machine = fleet.boot(fleet.lab.hosts[0], VHOST, arguments=["-smp", "2", "-accel", "tcg,thread=single"])
     machine.run("for n in 1 2; do taskset $n dd if=/dev/vda of=/dev/null count=50 iflag=direct; done")
     interrupts = machine.run("awk '/virtio0-req/ {print $2 + $3}' /proc/interrupts").split()
     assert len(interrupts) == 2 and min(map(int, interrupts)) > 0
