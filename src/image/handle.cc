@@ -128,6 +128,8 @@ bool Handle::is_leased() const { return !is_suspended() && image_->try_read().ha
 
 WriteMark Handle::write_mark() const {
   if (!image_->content()) return {};
+  const Lease& lease = image_->lease_holder().lease();
+  if (lease.is_foreground_writer()) return {.count = lease.tenure().value};
   const RootPage& root = image_->content()->root();
   return {root.write_count, root.last_writer};
 }

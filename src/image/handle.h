@@ -30,7 +30,7 @@ class Shortcut;
 class LateBuffer;
 struct User;
 
-// Changes whenever a new holder of the lease first writes.
+// It differs once another host has written, and stays the same while this one has the writer lease.
 struct WriteMark {
   uint32_t count = 0;
   Incarnation writer;
