@@ -307,7 +307,7 @@ def test_write_through_guest_loses_nothing_beside_a_copy_of_its_disk(make_fleet,
     first.wait_for_migration("completed")
     wait_until(saved.with_suffix(".whole").exists, "the guest to be saved")
     first.kill()
-    restored = fleet.launch(host, VHOST, "copy", ["-incoming", f"exec:cat {saved}"])
+    restored = fleet.launch(host, VHOST, "copy", ["-incoming", f"exec:cat {saved}"], export_options=["--unchecked"])
     restored.wait_for_migration("completed")
     assert restored.run("cat /sys/block/vda/queue/write_cache") == "write through"
     restored.run("echo earlier | dd of=/dev/vda bs=4k conv=sync,fsync")

@@ -231,6 +231,7 @@ def test_an_export_is_not_resumed_without_its_guests_other_disk(make_fleet, how)
     fleet = make_fleet()
     lab, (host, peer) = fleet.lab, fleet.lab.hosts
     other = fleet.create_image(MOUNT, "other")
+    lab.atsfs("handoff", other, "--here", "--unchecked")
     machine = wake_and_write(fleet, VHOST, arguments=["-blockdev", f"file,node-name=other,filename={other}"])
     if how == "unplugged":
         evict_and_rejoin(lab)

@@ -94,6 +94,7 @@ def test_a_guest_resumes_with_all_of_its_disks_or_with_none(make_fleet):
     fleet.create_image(VHOST)
     base = fleet.create_image(MOUNT, "base")
     overlay = fleet.create_image(Disk("drive", "qcow2"), "overlay", backing=base)
+    lab.atsfs("handoff", overlay, "--here", "--unchecked")
     machine = fleet.wake(host, VHOST, arguments=["-drive", f"if=none,id=more,file={overlay},cache=none",
                                                  "-device", "virtio-blk-pci,drive=more"])
     machine.run(WRITE.format("first"))
@@ -234,7 +235,7 @@ def test_a_source_that_has_handed_over_needs_no_resume(make_fleet, peer_writes):
     source.qmp("cont")
     if peer_writes:
         assert source.attempt(WRITE.format("second"))[0] != 0
-        assert "has been written" in source.export()["problem"]
+        assert "has changed since this guest had it" in source.export()["problem"]
     else:
         source.run("dd if=/dev/vda count=1 iflag=direct | grep -q first")
         source.run(f"{WRITE.format('second')} && {FLUSH}")

@@ -130,13 +130,12 @@ def test_a_guest_with_two_disks_migrates_beside_its_left_over_target(cast):
     assert guest.migrates_to(second) and second.writes("B", MiB)
 
 
-def test_so_does_one_that_gave_the_disk_up_and_has_not_written_again(cast):
+def test_so_does_one_that_reopened_its_disk_and_has_not_written_again(cast):
     lab = cast.lab(hosts=3)
     here, there, third = images(lab)
     guest = writing(cast.qemu(drive(here, locking="off")))
     name_successor(lab, there)
     assert guest.migrates_to(cast.target(drive(there, locking="off"), "-S"))
-    wait_until_free(lab, third)
     assert not guest.qmp("cont")
     migrated(cast, lab, guest, drive(third, locking="off"), third)
 
