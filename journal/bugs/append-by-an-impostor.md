@@ -18,7 +18,14 @@ now meet `EINTR` as any program does.
 
 **An executable with QEMU's name.** That stayed open, since `RWF_APPEND` leaves no trace. Tickets close half of it: a guest holds a free file
 from its open, so no peer can append. QEMU's tools have no tickets, so the trust must now be earned as well. A descriptor earns it when, under this
-host's writer lease, the kernel's size for it is no less than the file's. A real QEMU always does, by its seek. After that a peer's write
+host's writer lease, the file has only zeros beyond the kernel's size for it. After that a peer's write
 refuses the descriptor altogether, unless it takes turns by locks, and then it has no trust. Growth through another of this host's inodes ends the trust too.
 To mark the inode at each foreign size would be simpler, but a write that lands during a fence looks like that, and a resumed guest would get `EINTR`.
 `test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data` has the three cases.
+
+Three things went wrong on the way. The first rule compared only sizes, and gave a real QEMU `EINTR` after somebody had extended its idle image.
+The first code waited for the lease before a write had taken its place in line, so the pieces of any large append could overtake each other. And the
+stricter rule showed that a tenure's first change made the writer's own inode old, since the mark that dates an inode moved then. Existing tests caught all three.
+
+**What cannot be cured.** If the file has grown only by zeros, such a program's append lands at the old end, on those zeros. A real QEMU's next cluster
+goes to that very place after an extension, in a request that is the same in every field, and it must not fail. No other byte is lost. The check reads at most 16 MiB of zeros.

@@ -28,6 +28,37 @@ Task<Result<bool>> is_current(Filesystem& filesystem, Opening& opening) {
   co_return filesystem.nodes.find(opening.node())->is_current();
 }
 
+// As after a truncate or an fallocate. So many zeros in a row stand for the rest.
+Task<bool> has_only_zeros_from(Handle& handle, uint64_t offset) {
+  constexpr int most_blocks = 16;
+  Bytes block(block_bytes);
+  const iovec into = as_iovec(block);
+  for (int blocks = 0; blocks < most_blocks; ++blocks) {
+    const Result<uint64_t> data = co_await handle.seek_data(offset);
+    if (!data) co_return to_errno(data.error().code) == ENXIO;
+    const Result<uint64_t> length = co_await handle.read(*data, {&into, 1});
+    if (!length || !is_all_zeros(std::span(block).first(*length))) co_return false;
+    offset = *data + *length;
+  }
+  co_return true;
+}
+
+void note_whether_it_knows_the_end(Filesystem& filesystem, Opening& opening, bool knows) {
+  if (std::exchange(opening.marks.knows_the_end, knows) != knows) filesystem.files.keep(opening);
+}
+
+// Under the lease. See Marks::knows_the_end.
+Task<> learn_the_end(Filesystem& filesystem, Opening& opening) {
+  const Node& node = filesystem.nodes.at(opening.node());
+  const uint64_t size = opening.handle->size();
+  bool knows = node.saved.least >= size;
+  if (!knows && !node.is_current())
+    knows = co_await has_only_zeros_from(*opening.handle, node.saved.least);
+  const bool is_still = opening.file.growths.empty() && opening.handle->size() == size;
+  if (node.is_current() || (knows && is_still))
+    note_whether_it_knows_the_end(filesystem, opening, true);
+}
+
 // Whether a write needs no judging. Those that do are judged in the kernel's order, although the
 // pieces of one may have overtaken each other in the wait for the lease. And they wait for a resize
 // through another node, since nobody knows what end that will leave. Any write that begins beyond
@@ -38,7 +69,10 @@ Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, 
   std::set<uint64_t>& unjudged = node.unjudged;
   unjudged.insert(request);
   Result<bool> is_trusted = co_await is_current(filesystem, opening);
-  const bool is_no_append = !may_append || offset < node.saved.least;
+  if (is_trusted && opening.is_trusted_as_qemu() && !opening.marks.knows_the_end)
+    co_await learn_the_end(filesystem, opening);
+  const bool is_harmless = opening.has_safe_sectors() || offset >= opening.handle->size();
+  const bool is_no_append = (!may_append && is_harmless) || offset < node.saved.least;
   if (is_trusted && is_no_append) is_trusted = true;
   auto end_is_unknown = [&] {
     return opening.file.resizes > 0 && guard("append_waits_for_a_resize");
@@ -282,6 +316,10 @@ Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, B
   }
   store_in_order(request.note.is_admitted, true);
   const bool grows = end > opening.handle->size();
+  for (Opening& other : file.openings) {
+    if (grows && other.node() != opening.node())
+      note_whether_it_knows_the_end(filesystem, other, false);
+  }
   const Nodes::Move move = grows ? filesystem.nodes.begin_move(opening.node()) : nullptr;
   const Status written = co_await (grows ? grow_in_turn(filesystem, opening, offset, from)
                                          : opening.handle->write(offset, from));

@@ -14,6 +14,7 @@
 // its other writes, so those are asked for again even after a shrink. Its seek to the end makes the
 // node current, but a fence can make it old again, and QEMU does not seek at a resume.
 // Only its executable earns it that trust, since any program can take its name or its locks.
+// Nor does the trust cover data that another has added beyond the end that it knows.
 #pragma once
 
 #include "fuse/request.h"

@@ -45,23 +45,6 @@ Task<Result<uint64_t>> read_into_cache(Filesystem& filesystem, const DataRequest
   co_return length;
 }
 
-// Before a write that ends at `end`. It takes the lease, as that would.
-Task<Status> note_who_knows_the_end(Filesystem& filesystem, Opening& writer, uint64_t end) {
-  CO_TRY(co_await begin_change(filesystem, writer, 0));
-  const uint64_t size = writer.handle->size();
-  const Node& node = filesystem.nodes.at(writer.node());
-  auto note = [&](Opening& opening, bool knows) {
-    if (std::exchange(opening.marks.knows_the_end, knows) != knows) filesystem.files.keep(opening);
-  };
-  const bool is_level =
-      node.is_current() || (node.saved.least >= size && writer.file.growths.empty());
-  if (writer.is_trusted_as_qemu() && is_level) note(writer, true);
-  for (Opening& other : writer.file.openings) {
-    if (end > size && other.node() != writer.node()) note(other, false);
-  }
-  co_return ok();
-}
-
 // One request, as a GuestDisk takes it, and what the mount does round it on the core.
 class MountRequest final : public FrontEnd {
  public:
@@ -162,17 +145,11 @@ class MountRequest final : public FrontEnd {
   }
 
   Task<Status> write_to(Opening& opening) {
-    const uint64_t end = request_.offset + request_.bytes;
-    const bool is_news = end > opening.handle->size() || !opening.handle->can_change_at_once() ||
-                         (opening.is_trusted_as_qemu() && !opening.marks.knows_the_end);
-    if (is_news) CO_TRY(co_await note_who_knows_the_end(filesystem_, opening, end));
-    const bool is_past_all_data =
-        opening.is_trusted_as_qemu() && request_.offset >= opening.handle->size();
-    const bool may_append = request_.may_append(opening.has_safe_sectors() || is_past_all_data);
+    const bool may_append = request_.may_append(opening.is_trusted_as_qemu());
     ByteRange changed = request_.range();
     Status status;
     if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
-                     may_append)) {
+                     request_.may_append(opening.has_safe_sectors()))) {
       status = co_await guest_request.apply_to(*opening.handle);
       ++opening.changes;
     } else {

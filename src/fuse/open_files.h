@@ -39,8 +39,8 @@ struct Marks {
   bool has_truncated = false;   // since its last seek to the end
   bool is_yet_to_seek = false;  // as QEMU does after its first open of a file
   bool had_readers = false;     // as a target opened it, so it may be a backing file
-  // Under this host's writer lease, the kernel's size was no less than the file's, and no other
-  // node has added data since. So no append through it can land on another's.
+  // Under this host's writer lease, the file had no data beyond the kernel's size, and no other
+  // node has added any since. So no append through it can land on another's.
   bool knows_the_end = false;
   uint32_t user = 0;    // who opened it
   uint32_t opener = 0;  // the thread that has opened it to write, and may still be in that call

@@ -830,7 +830,9 @@ def test_a_source_with_no_locks_lets_go_for_good_across_restarts(new_lab, start_
     lab = new_lab(hosts=2)
     host, there = lab.hosts[0], lab.hosts[1].mount / "image"
     source = start_program(host)
-    source.do("image = os.open('image', os.O_RDWR | os.O_CREAT); os.ftruncate(image, 4 * MiB)")
+    source.do("image = os.open('image', os.O_RDWR | os.O_CREAT)")
+    source.do("set_lock(image, fcntl.F_RDLCK, 100); set_lock(image, fcntl.F_UNLCK, 100)")  # so it is a guest
+    source.do("os.ftruncate(image, 4 * MiB)")
     lab.atsfs("handoff", there, "--here", "--from", "h0")
     host.kill_daemon().start()
     with opened(there) as target:

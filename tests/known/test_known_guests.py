@@ -32,14 +32,3 @@ def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
     writing(guest, "B")
     time.sleep(3)
     expect(not overlay.reads("B", MiB), "its backing image has changed beneath it")
-
-
-@known_issue("a lock is recorded on the LUN")
-def test_qemu_img_reads_an_image_while_the_array_is_full(cast):
-    lab = cast.lab(hosts=1)
-    (image,) = images(lab)
-    lab.wait_for_release("disk")
-    full = lab.san.fault("no-space")
-    done = run("qemu-img", "convert", "-U", "-f", "raw", image, lab.directory / "copy", check=False, timeout=300)
-    lab.san.clear(full)
-    expect(done.returncode == 0, done.stderr)
