@@ -298,6 +298,19 @@ SCENARIO(before_the_upgrade_a_source_goes_on_in_a_new_tenure) {
   fleet.end();
 }
 
+// A tool keeps the lease, so no new tenure begins.
+SCENARIO(a_pair_ends_when_its_source_goes_on_in_the_same_tenure) {
+  Fleet fleet(seed, false);
+  Qemu &source = fleet.boot(0, Locking::off), &target = fleet.start_target(1, source);
+  std::unique_ptr<Handle> tool = fleet.open_as_a_tool(0);
+  fleet.must(tool->prepare_change());
+  fleet.switch_over(source, target);
+  fleet.require_runs(source);
+  fleet.require_refused(target);
+  fleet.close(std::move(tool));
+  fleet.end();
+}
+
 // With one spare slot, the second restart reuses the one that was named.
 SCENARIO(a_name_keeps_a_third_host_out_through_any_restarts) {
   Fleet fleet(seed);
