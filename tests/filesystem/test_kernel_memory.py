@@ -580,7 +580,8 @@ def test_in_a_crowd_the_next_write_of_the_same_bytes_is_no_repetition(make_lab, 
             host.resume()
         assert (first.result(), reads.outcomes()) == (-1, {2: crowd})
         assert (thread.submit(write_once).result() if by_the_same_thread else write_once()) == -1
-        assert thread.submit(write_once).result() == 2
+        # The daemon may see that the crowd has gone only after that write, and then asks once more.
+        assert 2 in (thread.submit(write_once).result() for _ in range(2))
 
 
 @pytest.mark.parametrize("route", ["aio", "uring"])
