@@ -48,6 +48,10 @@ guest on a socket gets a new ticket when its kernel takes the disk over from its
 nothing. Running `atsfs` each second for 125 domains would cost 125 processes and lookups on the LUN. So one process
 asks the control socket, which answers from memory: once a second, and 20 times a second just after a change of status.
 
+**The first mark** came from that process too, at first. On the guide's emulated hosts it took so many seconds to start
+that the first migration was refused. So `started` itself launches the `virsh` that sets the mark, and libvirt runs that
+as soon as the start is over.
+
 **A save that overtakes the mark** cannot be restored without `--unchecked`. The hook could note, as the domain ends,
 that its last mark stands for its last ticket. But a snapshot of memory from just before has the same mark, and would
 then pass.

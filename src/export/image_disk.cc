@@ -108,8 +108,6 @@ Task<> ImageDisk::restore() {
          "lost a file"});
   }
   if (!record_.is_connected()) co_return;
-  if (record_.state == released && guard("cut_off_hand_over_enters_its_ticket"))
-    co_await finish_hand_over();
   if (!is_alive(record_.guest)) co_return co_await disconnect();
   // The last daemon knew only of its fence, and not what became of its writes.
   if (record_.state == interrupted && record_.history == volume->lineage().history &&
@@ -236,7 +234,7 @@ Task<Status> ImageDisk::open() {
     }
     co_return ok();
   }
-  std::unique_ptr<ImageHold> restored = restore_hold(record_.is_holding());
+  std::unique_ptr<ImageHold> restored = restore_hold();
   const Occasion occasion = record_.is_holding() ? Occasion::restart : Occasion::comeback;
   const Status woken = co_await restored->volume().carry_on(restored->handle(), occasion);
   if (woken) {
@@ -248,10 +246,10 @@ Task<Status> ImageDisk::open() {
 }
 
 // The record is saved before a release, so its token may still show the lease.
-std::unique_ptr<ImageHold> ImageDisk::restore_hold(bool with_its_lease) {
+std::unique_ptr<ImageHold> ImageDisk::restore_hold() {
   ATSFS_ASSERT(record_.token);
   Token token = *record_.token;
-  if (!with_its_lease) {
+  if (token.has_handed_over) {
     token.access = Access::none;
     token.has_changed = token.guest.is_holding = false;
   }
@@ -450,7 +448,7 @@ void ImageDisk::list_if_stopped(std::vector<StoppedDisk>& disks) {
 
 void ImageDisk::hold_suspended() {
   if (hold_) abandoning_.spawn(ImageHold::abandon(std::move(hold_), catching_up_));
-  hold_ = restore_hold(/*with_its_lease=*/true);
+  hold_ = restore_hold();
 }
 
 Result<Handle*> ImageDisk::attach() {

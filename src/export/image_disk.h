@@ -80,14 +80,13 @@ class ImageDisk final : public Disk {
   Task<> close();
   Task<Status> look_at_image();
   Task<Status> keep_looking(Error failure);
-  std::unique_ptr<ImageHold> restore_hold(bool with_its_lease);
+  std::unique_ptr<ImageHold> restore_hold();
   void follow(Handle& handle);
   void note_token(const Token& token);
   void show(Credential credential);
   Task<> revive(RingMark rings);
   Task<> go_on(bool keeps_its_ticket);
   void write_owed_ticket();
-  Task<> finish_hand_over();
   Task<Status> claim(RingMark rings, bool keeps_its_ticket = false);
   Task<Status> begin_tenure();
   Task<Status> learn_note();

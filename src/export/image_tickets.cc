@@ -69,15 +69,6 @@ void ImageDisk::write_owed_ticket() {
   if (record_.token->guest.drawn != Ticket{}) catching_up_.spawn(tickets::go_on(hold_->handle()));
 }
 
-// The last daemon may have died before its release, and only that enters the guest's ticket.
-Task<> ImageDisk::finish_hand_over() {
-  if (!record_.token->guest.is_holding || !host_.volume()->adopted(record_.options.file).writer)
-    co_return;
-  const std::unique_ptr<ImageHold> restored = restore_hold(/*with_its_lease=*/true);
-  if (co_await restored->volume().carry_on(restored->handle())) (void)co_await restored->release();
-  co_await restored->close();
-}
-
 Handle* ImageDisk::guests_handle() const {
   const bool is_lost =
       record_.state == dead || (record_.state == refused && !record_.arrival.refused_with);

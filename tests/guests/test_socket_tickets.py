@@ -159,3 +159,20 @@ def test_a_disk_is_plugged_into_a_guest_that_has_arrived(fleet, source):
     source.qmp("device_add", {"driver": "vhost-user-blk-pci", "chardev": "more"})
     source.run("echo 1 >/sys/bus/pci/rescan; until [ -b /dev/vdb ]; do sleep 0.1; done")
     source.run(WRITE.format("B").replace("vda", "vdb"))
+
+
+def test_no_word_admits_a_guest_that_left_a_fenced_export(fleet, source):
+    """Its requests in flight were not migrated."""
+    vouch(fleet, "--unchecked")
+    target = fleet.target(fleet.lab.hosts[1], VHOST)
+    fleet.lab.atsfs("evict", target.host.mount, source.host.name)
+    wait_until(lambda: source.export()["state"] == "dead", "the fence", 120)
+    source.migrate_to(target)
+    assert verdict_on(target) == "refused"
+
+
+def test_no_word_admits_a_guest_that_was_unexported(fleet, source):
+    """Its QEMU reconnects by itself, and would take what was meant for the next guest."""
+    fleet.lab.atsfs("unexport", source.file, "--force")
+    fleet.lab.atsfs("export", fleet.create_image(VHOST, "other"), "--socket", source.socket, "--unchecked")
+    assert verdict_on(source) == "refused"

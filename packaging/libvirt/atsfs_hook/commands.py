@@ -37,10 +37,14 @@ def can_migrate(image: str, *options: str) -> dict:
     return answer or {"volume": None, "can_migrate": False, "problem": "atsfs cannot be asked about it"}
 
 
-def stay_behind(task: str) -> None:
-    """Runs the hook again for that task, since a hook that called libvirt itself would deadlock."""
+def detach(command: list[str]) -> None:
+    """Does not wait for it, since a hook that waited for libvirt would deadlock."""
     nothing = subprocess.DEVNULL
-    subprocess.Popen([sys.argv[0], "-", task], stdin=nothing, stdout=nothing, stderr=nothing, start_new_session=True)
+    subprocess.Popen(command, stdin=nothing, stdout=nothing, stderr=nothing, start_new_session=True)
+
+
+def stay_behind(task: str) -> None:
+    detach([sys.argv[0], "-", task])
 
 
 def becomes_the_only(task: str) -> bool:

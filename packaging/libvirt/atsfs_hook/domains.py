@@ -128,9 +128,10 @@ class Process:
         except OSError:
             return None
 
-    def is_the(self, guest: dict) -> bool:
-        """`guest` is one that a daemon has listed."""
-        return guest["birth"] == self.birth and (self.is_birth_unique or guest["process"] == self.id)
+    def among(self, guests: list[dict]) -> dict:
+        """Its entry in a daemon's list, or an empty one."""
+        return next((guest for guest in guests
+                     if guest["birth"] == self.birth and (self.is_birth_unique or guest["process"] == self.id)), {})
 
     def is_incoming(self) -> bool:
         return b"-incoming" in Path(f"/proc/{self.id}/cmdline").read_bytes().split(b"\0")

@@ -15,7 +15,7 @@ from xml.etree.ElementTree import Element
 
 from . import definitions
 from .arrival import with_mark
-from .commands import PATIENCE_SECONDS, can_migrate
+from .commands import PATIENCE_SECONDS, can_migrate, detach
 from .disk_lists import list_of, write_list
 from .domains import MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, read_status, running_names, written_images
 
@@ -34,6 +34,34 @@ def guests_of(answer: dict) -> list[dict]:
             return json.loads(reply.readline()).get("result", {}).get("guests", [])
 
 
+def virsh(domain: Element, command: str, *arguments: str) -> list[str]:
+    """The command names the domain by its number, which no later run of it has."""
+    return [*VIRSH, command, "--domain", domain.attrib["id"], *arguments]
+
+
+def marking(domain: Element, mark: Mark) -> list[str]:
+    """The command that sets a mark. libvirt keeps it waiting during a start or a migration."""
+    element = Element("hosts", mark.attributes())
+    element.text = mark.text()
+    return virsh(domain, "metadata", "--live", "--uri", MARK_NAMESPACE, "--key", "atsfs",
+                 "--set", ElementTree.tostring(element, "unicode"))
+
+
+def output_of(command: list[str]) -> bytes:
+    return subprocess.run(command, capture_output=True, check=True).stdout
+
+
+def note_start(domain: Element, process: Process) -> None:
+    """Does at once what a migration, a save or a new disk straight after the start would miss."""
+    answers = {disk: can_migrate(image) for disk, image in written_images(domain).items()}
+    write_list(process, answers.values())
+    mark = Mark()
+    for disk, answer in answers.items():
+        mark.add(disk, answer, process.among(answer.get("guests") or []).get("ticket"))
+    if not process.is_incoming():
+        detach(marking(domain, mark))
+
+
 class Run:
     """One domain, for as long as it has one QEMU."""
 
@@ -43,11 +71,6 @@ class Run:
         self.kept: dict[tuple[str, str], bytes] = {}  # the XML, by mountpoint and host
         self.kept_for = b""  # the live XML from which that was made
         self.swept: set[tuple[str, str]] = set()  # where no other host has the XML any more
-
-    def virsh(self, domain: Element, command: str, *arguments: str) -> bytes:
-        """By the domain's number, which no later run of it has."""
-        return subprocess.run([*VIRSH, command, "--domain", domain.attrib["id"], *arguments],
-                              capture_output=True, check=True).stdout
 
     def update(self, domain: Element) -> None:
         images = written_images(domain)
@@ -62,7 +85,7 @@ class Run:
             if guest.get("holds"):
                 held.add((answer["mountpoint"], answer["host"]))
         if mark != Mark.of(domain):
-            self.set_mark(domain, mark)
+            output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
             self.keep_definition(domain, held)
 
@@ -74,21 +97,14 @@ class Run:
             if (answer := can_migrate(image))["volume"]:  # the next daemon may have another socket
                 self.answers[image] = answer
             raise
-        return next(filter(self.process.is_the, guests), {})
-
-    def set_mark(self, domain: Element, mark: Mark) -> None:
-        """libvirt keeps this waiting during a start or a migration."""
-        element = Element("hosts", mark.attributes())
-        element.text = mark.text()
-        self.virsh(domain, "metadata", "--live", "--uri", MARK_NAMESPACE, "--key", "atsfs",
-                   "--set", ElementTree.tostring(element, "unicode"))
+        return self.process.among(guests)
 
     def keep_definition(self, domain: Element, held: set[tuple[str, str]]) -> None:
         places = {(answer["mountpoint"], answer["host"]) for answer in self.answers.values() if answer["volume"]}
         self.drop_definitions(self.kept.keys() - places)
         live = ElementTree.tostring(domain)
         if places and (live != self.kept_for or places != self.kept.keys()):
-            xml = with_mark(self.virsh(domain, "dumpxml", "--migratable", "--security-info"), None)
+            xml = with_mark(output_of(virsh(domain, "dumpxml", "--migratable", "--security-info")), None)
             for place in places:
                 if self.kept.get(place) != xml:
                     definitions.keep(*place, self.name, xml)

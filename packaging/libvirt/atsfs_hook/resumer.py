@@ -54,8 +54,7 @@ def resume_suspended(domains: dict[str, Element], refused: set[Process]) -> Iter
                 yield name
             elif "refused" in states:
                 refused.add(process)
-                is_taken = any(guest["taken"] for guest in filter(process.is_the, answers))
-                if is_taken and wish.get("end-if-taken") == "yes":
+                if process.among(answers).get("taken") and wish.get("end-if-taken") == "yes":
                     subprocess.run([*VIRSH, "destroy", name])
 
 
