@@ -26,7 +26,7 @@ Task<bool> is_plugged_in(Volume& volume, Process process, FileId file) {
   const auto listed = listed_paths(process, volume.volume_id());
   if (!listed) co_return false;
   const Result<std::string> path = co_await volume.path_of(file);
-  co_return path && std::ranges::find(*listed, *path) == listed->end();
+  co_return path&& std::ranges::find(*listed, *path) == listed->end();
 }
 
 }  // namespace atsfs

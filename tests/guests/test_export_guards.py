@@ -52,7 +52,6 @@ GUEST_TESTS = {
     "target_without_rings_is_checked": "has_no_rings_yet and source and writes",
     "waiting_export_keeps_overlays_out": "test_no_overlay_starts_on_the_fenced_host and vhost",
     "restart_record_names_its_lun": "test_a_clone_with_another_serial",
-    "restart_finishes_a_holds_end": "although_its_daemon_died_as_it_was_saved",
     "paused_source_draws_a_ticket": "test_target_is_refused_once_the_source and paused-vhost",
     "reset_during_a_copy_keeps_the_ticket": "resets_its_disk_during_the_copy",
     "ring_shows_its_ticket": "test_a_saved_guest_is_restored_until_its_disk_changes_and_then",

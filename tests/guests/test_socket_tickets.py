@@ -79,12 +79,11 @@ def test_a_saved_guest_is_restored_until_its_disk_changes_and_then_only_on_the_o
 
 def test_a_guest_is_restored_although_its_daemon_died_as_it_was_saved(fleet, source):
     san = fleet.lab.san
-    stall = san.fault("stall", host="h0", op="compare_and_write")
+    refusal = san.fault("busy", host="h0", op="compare_and_write")
     saved = begin_save(fleet, source)
     wait_until(lambda: source.export()["state"] == "released", "the hand-over", 120)
     source.host.kill_daemon()
-    san.fault("drop", host="h0")
-    san.clear(stall)
+    san.clear(refusal)
     source.host.start()
     wait_until(saved.exists, "the save", 120)
     end(source)

@@ -7,7 +7,6 @@ fails, libvirt 11 says that it has started the domain. So they leave a note, and
 
 import dataclasses
 import json
-import os
 import sys
 from pathlib import Path
 from xml.dom import minidom

@@ -46,7 +46,7 @@ def resume_suspended(domains: dict[str, Element], refused: set[Process]) -> Iter
         if not waiting[mountpoint] or not process or process in refused:
             continue
         # Any other program may have the image open too, and be refused for a file of its own.
-        images = set(map(os.path.realpath, written_images(status.findall("domain")[0]).values()))
+        images = {os.path.realpath(image) for image in written_images(status.findall("domain")[0]).values()}
         for image in sorted(path for path in images if (process.birth, path) in waiting[mountpoint])[:1]:
             answers = [guest for guest in guests(image) if guest["birth"] == process.birth]
             states = {guest["state"] for guest in answers}
