@@ -11,7 +11,7 @@ constexpr Duration view_life = 1500ms;
 bool has_same_writer(const LeaseRecord& then, const LeaseRecord& now) {
   const bool has_come_forward =
       then.background != now.background && guard("reader_sees_a_tidier_become_a_writer");
-  const bool is_the_same_hold = then.handoffs == now.handoffs;
+  const bool is_the_same_hold = then.handoffs == now.handoffs && then.ticket == now.ticket;
   return then.tenure == now.tenure && then.writer == now.writer && is_the_same_hold &&
          !has_come_forward;
 }
