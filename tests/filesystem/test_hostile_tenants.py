@@ -1,8 +1,8 @@
 """No tenant or user harms others. What would harm the machine is shown small."""
 
 import contextlib
+import importlib
 import os
-import types
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -15,10 +15,9 @@ from mounted import NOBODY, KiB, MiB, TiB
 from processes import ROOT, free_port, wait_until
 
 
-def load_hook():
-    hook = types.ModuleType("hook")
-    exec((ROOT / "packaging/libvirt/atsfs").read_text(), hook.__dict__)
-    return hook
+def load_hook(monkeypatch, module):
+    monkeypatch.syspath_prepend(ROOT / "packaging/libvirt")
+    return importlib.import_module(f"atsfs_hook.{module}")
 
 
 def threads_waiting_for_a_page(host):
@@ -253,8 +252,8 @@ def test_the_hook_does_not_destroy_a_domain_for_a_strangers_loss(cast, monkeypat
     lab = cast.lab()
     host, peer = lab.hosts
     monkeypatch.setenv("PATH", f"{Path(host.program).parent}:{os.environ['PATH']}")
-    hook, calls = load_hook(), lab.directory / "virsh"
-    hook.VIRSH = ["sh", "-c", f'echo "$@" >> {calls}', "sh"]
+    hook, calls = load_hook(monkeypatch, "resumer"), lab.directory / "virsh"
+    monkeypatch.setattr(hook, "VIRSH", ["sh", "-c", f'echo "$@" >> {calls}', "sh"])
     calls.touch()
     image = create(host.mount / "image")
     guest = cast.holder(image, name=NAMED_QEMU).do("for byte in 100, 101, 201: set_lock(f, fcntl.F_RDLCK, byte)")
@@ -267,7 +266,7 @@ def test_the_hook_does_not_destroy_a_domain_for_a_strangers_loss(cast, monkeypat
     refused, status = set(), ElementTree.fromstring(f"""
         <domstatus pid='{guest.process.pid}' state='running'><domain><name>web</name>
           <metadata><resume xmlns='urn:atsfs:libvirt:resume' mountpoint='{host.mount}' end-if-taken='yes'/></metadata>
-          <devices><disk><source file='{image}'/></disk></devices>
+          <devices><disk><source file='{image}'/><target dev='vda'/></disk></devices>
         </domain></domstatus>""")
     for _ in range(2):
         list(hook.resume_suspended({"web": status}, refused))
@@ -286,11 +285,11 @@ def test_one_qemus_flood_does_not_fail_anothers_fsync(cast):
     assert outcome(guest, save, seconds=30) != "EAGAIN", "the other guest got EAGAIN"
 
 
-def test_a_user_cannot_open_the_hooks_lock(tmp_path):
-    hook = load_hook()
-    hook.open = lambda path, *more, **options: open(tmp_path / Path(path).name, *more, **options)
-    hook.resumable_domains = dict
-    hook.watch()
+def test_a_user_cannot_open_the_hooks_lock(tmp_path, monkeypatch):
+    hook, real_open = load_hook(monkeypatch, "commands"), os.open
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "open", lambda path, *more: real_open(tmp_path / Path(path).name, *more))
+        assert hook.becomes_the_only("resume")
     lock, = tmp_path.iterdir()
     assert not lock.stat().st_mode & 0o004, "anybody can hold it, which stops the hook's resumes"
 
