@@ -39,7 +39,9 @@ Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
   const bool orphan = kind == TidyTurn::Kind::orphan;
   {
     CO_ASSIGN(Pass pass, tidy_turn.step());
-    CO_TRY(co_await (orphan ? pass->discard_everything() : pass->scrub()));
+    const Status cleared = co_await (orphan ? pass->discard_everything() : pass->scrub());
+    // Frees must not wait for space. The file's next change scrubs it.
+    if (!met_a_dry_pool(cleared)) CO_TRY(cleared);
   }
   if (job.cursor == LogicalBlock{}) {
     job.wanted_in_pass.clear();

@@ -61,6 +61,14 @@ const Version* newest_seen(const Versions& versions, const Sight& sight) {
   return found == versions.end() ? nullptr : &*found;
 }
 
+bool sees_a_block(const Versions& versions, const Sight& sight) {
+  const auto decisive = std::ranges::find_if(versions, [&](const Version& version) {
+    return sight.has(version.epoch) &&
+           (version.entry.is_live() || version.mask == PageMask::whole());
+  });
+  return decisive != versions.end() && decisive->entry.is_live();
+}
+
 std::vector<PageSource> resolve(const Versions& versions, const Sight& sight, PageRun pages) {
   using enum PageSource::Kind;
   std::vector<PageSource> sources;

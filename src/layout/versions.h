@@ -25,6 +25,9 @@ using Versions = std::vector<Version>;  // newest first
 // Null if it sees none.
 const Version* newest_seen(const Versions& versions, const Sight& sight);
 
+// Whether it sees a live block, with any mask, that no newer MiB of zeros hides.
+bool sees_a_block(const Versions& versions, const Sight& sight);
+
 // Where a run of pages comes from.
 struct PageSource {
   enum class Kind {

@@ -9,12 +9,6 @@ namespace {
 constexpr uint64_t least_bytes_for_a_worker = 32 * KiB;
 constexpr int max_comparisons = 8;
 
-// The whole pages of a range. What comes before them and after them lies within one page each.
-std::pair<uint64_t, uint64_t> whole_pages_of(uint64_t begin, uint64_t end) {
-  const uint64_t middle = std::min(round_up(begin, page_bytes), end);
-  return {middle, std::max(round_down(end, page_bytes), middle)};
-}
-
 bool fits_in_its_block(uint64_t offset, uint64_t length) {
   return offset % block_bytes + length <= block_bytes;
 }

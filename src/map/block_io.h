@@ -22,6 +22,12 @@ inline bool is_whole_pages(uint64_t offset, uint64_t length) {
   return (offset | length) % page_bytes == 0;
 }
 
+// The whole pages of a range. What comes before them and after them lies within one page each.
+inline std::pair<uint64_t, uint64_t> whole_pages_of(uint64_t begin, uint64_t end) {
+  const uint64_t middle = std::min(round_up(begin, page_bytes), end);
+  return {middle, std::max(round_down(end, page_bytes), middle)};
+}
+
 inline Sector sector_of(Block block, uint64_t offset) {
   return first_sector(block) + offset % block_bytes / sector_bytes;
 }

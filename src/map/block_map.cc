@@ -47,7 +47,7 @@ bool BlockMap::is_loaded(LogicalBlock logical) const {
   for (Plane plane; plane.value <= root_.planes; ++plane) {
     if (!is_loaded(plane, logical)) return false;
   }
-  return true;
+  return epochs_.is_loaded();
 }
 
 bool BlockMap::is_loaded(Plane plane, LogicalBlock logical) const {
@@ -77,9 +77,18 @@ std::optional<MapEntry> BlockMap::entry(ThreadId thread, LogicalBlock logical) {
   return leaf ? std::optional(leaf->all[offset_in_leaf(logical)]) : std::nullopt;
 }
 
+Task<Status> BlockMap::load_index(Lane lane) {
+  if (epochs_.is_loaded() && wide_.has_headers()) co_return ok();
+  TaskGroup group(commons_.session.runtime());
+  group.spawn(epochs_.load(lane));
+  group.spawn(wide_.load_headers(lane));
+  co_return co_await group.join();
+}
+
 Task<Status> BlockMap::load(LogicalBlock logical, Lane lane) {
   // The file can gain its first plane during the wait.
   while (!is_loaded(logical)) {
+    CO_TRY(co_await load_index(lane));
     CO_TRY(
         co_await (root_.planes == 0 ? load({}, logical, lane) : load_every_plane(logical, lane)));
   }

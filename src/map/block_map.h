@@ -11,6 +11,7 @@
 #include <functional>
 #include <mutex>
 
+#include "map/epochs.h"
 #include "map/wide_planes.h"
 
 namespace atsfs {
@@ -26,7 +27,11 @@ class BlockMap {
   // For the fields that need no journal record, because losing the change costs only some work.
   RootPage& amend_root();
 
-  // Loads the pages of every plane at `logical`, and their neighbours, all at once.
+  Epochs& epochs() { return epochs_; }
+  // Loads the table of snapshots and the planes' headers.
+  Task<Status> load_index(Lane lane = Lane::metadata);
+
+  // Loads those, and then the pages of every plane at `logical`, and their neighbours, all at once.
   Task<Status> load(LogicalBlock logical, Lane lane = Lane::metadata);
   bool is_loaded(LogicalBlock logical) const;
   // Loads that of one plane only.
@@ -91,6 +96,7 @@ class BlockMap {
   bool root_changed_ = false, writing_ = false;
   Leaves<NarrowEntries> leaves_{commons_, root_};
   WidePlanes wide_{commons_, root_};
+  Epochs epochs_{commons_, root_};
 };
 
 }  // namespace atsfs

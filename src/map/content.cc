@@ -51,7 +51,8 @@ Task<Status> Content::touch() {
   auto permit = co_await touching_.acquire();
   if (has_a_set_time()) CO_TRY(co_await undo_set_time());
   if (touched_) co_return ok();
-  CO_TRY(co_await scrub());
+  CO_TRY(co_await map_->settle_table());
+  CO_TRY(co_await scrub_when_there_is_space());
   // Else the tenure has been adopted, and its predecessor's record is durable.
   if (!is_marked_as_changed_) CO_TRY(co_await mark_as_changed());
   map_->read_ahead_after_a_miss();
@@ -104,24 +105,67 @@ Task<Result<uint64_t>> Content::read(uint64_t offset, Buffers into) {
 Task<Status> Content::read_piece(uint64_t offset, Buffers into) {
   const LogicalBlock logical = block_at(offset);
   if (!map_->is_loaded(logical)) CO_TRY(co_await map_->fetch(logical));
-  const Location source = locate(Intent::read, logical);
+  const Location source =
+      locate(Intent::read, logical, 0, PageRun::around(offset, total_bytes(into)));
   ATSFS_ASSERT(!source.needs_core());
+  if (source.kind == Location::Kind::scattered)
+    co_return co_await versioned_.read(last_epoch, offset, into);
   if (source.is_block()) co_return co_await io_.read(source.block, offset, into);
   fill_with_zeros(into);
   co_return ok();
 }
 
+Task<Result<uint64_t>> Content::read_snapshot(SnapshotRow snapshot, uint64_t offset, Buffers into) {
+  const uint64_t length =
+      std::min(total_bytes(into), snapshot.size - std::min(offset, snapshot.size));
+  if (length == 0) co_return 0;
+  // An empty range, so that the image's trims do not wait for it, but outwait_earlier_requests()
+  // does.
+  auto ticket = co_await ranges_.shared(0, 0);
+  auto piece = [&](uint64_t at, Buffers part) { return versioned_.read(snapshot.epoch, at, part); };
+  CO_TRY(co_await in_parallel(session_.runtime(), offset, into, length, piece));
+  co_return length;
+}
+
+Task<Result<uint64_t>> Content::seek_snapshot(SnapshotRow snapshot, uint64_t offset,
+                                              bool for_data) {
+  if (offset >= snapshot.size) co_return fail(Code::no_more_data, "past the end of the snapshot");
+  CO_ASSIGN(const LogicalBlock found, co_await versioned_.seek(snapshot.epoch, block_at(offset),
+                                                               data_end(snapshot.size), for_data));
+  co_return answer_seek(offset, for_data, found, snapshot.size);
+}
+
 Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
   if (offset >= size()) co_return fail(Code::no_more_data, "past the end of the file");
+  LogicalBlock found = block_at(offset);
+  if (!map_->is_versioned()) {
+    CO_ASSIGN(found, co_await seek_in_plane_0(found, for_data));
+  }
+  // The file can gain versions, or grow, during either walk.
+  for (LogicalBlock end; map_->is_versioned() && found >= end && end < data_end(size());) {
+    const LogicalBlock first = std::max(block_at(offset), std::exchange(end, data_end(size())));
+    CO_ASSIGN(found, co_await versioned_.seek(last_epoch, first, end, for_data));
+  }
+  co_return answer_seek(offset, for_data, found, size());
+}
+
+LogicalBlock Content::data_end(uint64_t file_size) const {
+  return std::min(block_after(file_size),
+                  std::max(root().mapped_end, map_->unpublished().mapped_end()));
+}
+
+Result<uint64_t> Content::answer_seek(uint64_t offset, bool for_data, LogicalBlock found,
+                                      uint64_t file_size) const {
+  if (for_data && found >= data_end(file_size))
+    return fail(Code::no_more_data, "only holes follow");
+  return std::min(std::max(offset, offset_of(found)), file_size);
+}
+
+Task<Result<LogicalBlock>> Content::seek_in_plane_0(LogicalBlock logical, bool for_data) {
   const Unpublished& unpublished = map_->unpublished();
-  auto end = [&] {
-    return std::min(block_after(size()), std::max(root().mapped_end, unpublished.mapped_end()));
-  };
-  LogicalBlock logical = block_at(offset);
   for (;;) {
-    if (for_data)
-      logical = std::min(map_->skip_absent_pages(logical), unpublished.next_mapped(logical));
-    if (logical >= end()) break;
+    if (for_data) logical = map_->skip_holes(logical);
+    if (logical >= data_end(size())) break;
     CO_TRY(co_await map_->load(logical));
     auto entries = map_->entries(logical);
     auto found = entries.begin();
@@ -130,8 +174,7 @@ Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
     }
     if (found != entries.end()) break;
   }
-  if (for_data && logical >= end()) co_return fail(Code::no_more_data, "only holes follow");
-  co_return std::min(std::max(offset, offset_of(logical)), size());
+  co_return logical;
 }
 
 Task<Status> Content::write(uint64_t offset, Buffers from) {
@@ -158,19 +201,23 @@ bool Content::may_starve(uint64_t offset, uint64_t length) {
   if (!is_host_hungry()) return false;
   if (offset > root().size || length > root().size - offset) return true;
   for (LogicalBlock logical = block_at(offset); logical < block_after(offset + length); ++logical) {
-    if (!locate(Intent::write, logical).is_block()) return true;
+    if (!locate(Intent::write, logical).needs_no_space()) return true;
   }
   return false;
+}
+
+Task<Status> Content::wait_for_a_block(Duration deadline) {
+  ++waiting_for_blocks_;
+  const Status supplied = co_await context_.pool.wait_for_block(deadline);
+  --waiting_for_blocks_;
+  co_return supplied;
 }
 
 Task<Status> Content::retry_while_starved(Starved& starved, Attempt again) {
   const Duration deadline = context_.deadline(session_.patience());
   for (const Starved wanted = starved; starved && starved == wanted;) {
     starved.reset();
-    ++waiting_for_blocks_;
-    const Status supplied = co_await context_.pool.wait_for_block(deadline);
-    --waiting_for_blocks_;
-    CO_TRY(supplied);
+    CO_TRY(co_await wait_for_a_block(deadline));
     CO_TRY(co_await again());
   }
   co_return ok();
@@ -178,19 +225,24 @@ Task<Status> Content::retry_while_starved(Starved& starved, Attempt again) {
 
 Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& starved) {
   const uint64_t length = total_bytes(from), end = offset + length;
+  if (scrub_needs_space_) CO_TRY(co_await scrub_before_growing(end));
   const uint64_t first_page = round_down(offset, page_bytes), pages_end = round_up(end, page_bytes);
   const bool shares = is_whole_pages(offset, length) || !guard("partial_page_is_exclusive");
   auto locking =
       shares ? ranges_.shared(first_page, pages_end) : ranges_.exclusive(first_page, pages_end);
   std::optional<RangeLock::Ticket> ticket;
   ticket.emplace(co_await locking);
+  if (scrub_needs_space_ && end > root().size) {
+    starved = block_at(offset);
+    co_return ok();
+  }
   CO_TRY(check_extension(end));
   // Else a write that is refused for space would have made its first part.
   const bool needs_all_blocks = !is_within_block(offset, length) && guard("write_is_placed_first");
   for (LogicalBlock next = block_at(offset); needs_all_blocks && next < block_after(end); ++next) {
-    if (locate(Intent::write, next).is_block()) continue;
+    if (locate(Intent::write, next).needs_no_space()) continue;
     CO_ASSIGN(const Location target, co_await make_live(next, Need::write));
-    if (target.is_block()) continue;
+    if (target.needs_no_space()) continue;
     starved = next;
     co_return ok();
   }
@@ -266,14 +318,20 @@ Task<Status> Content::write_pieces(uint64_t offset, Buffers from, Starved& starv
 
 Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starved) {
   const LogicalBlock logical = block_at(offset);
-  Location target = locate(Intent::write, logical);
+  const PageRun pages = PageRun::around(offset, total_bytes(from));
+  Location target = locate(Intent::write, logical, 0, pages);
   if (!target.is_block()) {
     if (total_bytes(from) == block_bytes) {
       CO_ASSIGN(bool filled, co_await fill_hole(offset, from));
       if (filled) co_return co_await map_->written();
     }
     // The record is only queued here, and goes out beside the data.
-    CO_ASSIGN(target, co_await make_live(logical, Need::write));
+    CO_ASSIGN(target, co_await make_live(logical, Need::write, pages));
+    while (target.lacks_pages() && versioned_.is_reserved(logical, pages)) {
+      CO_TRY(co_await versioned_.wait_for_a_reservation());
+      CO_ASSIGN(target, co_await make_live(logical, Need::write, pages));
+    }
+    if (target.lacks_pages()) co_return co_await versioned_.write_first(offset, from);
     if (!target.is_block()) {
       starved = logical;
       co_return ok();
@@ -291,7 +349,9 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starve
 Location Content::try_place(uint64_t begin, uint64_t end) {
   const LogicalBlock logical = block_at(begin);
   if (session_.is_fenced() || !map_->can_step(logical)) return {Location::Kind::needs_core};
-  const Location found = locate(Intent::write, logical, end);
+  const PageRun pages = PageRun::around(begin, std::min(end, offset_of(logical + 1)) - begin);
+  const Location found = locate(Intent::write, logical, end, pages);
+  if (found.needs_version()) return add_private_block(logical, Need::write, pages).value_or(found);
   if (!found.is_hole() || !map_->has_page(logical)) return found;
 
   const bool is_whole = begin == offset_of(logical) && end - begin >= block_bytes;
@@ -301,9 +361,13 @@ Location Content::try_place(uint64_t begin, uint64_t end) {
   return mapped;
 }
 
-Task<Status> Content::rewrite(Block block, uint64_t offset, Buffers from) {
+Task<Status> Content::finish_for_a_worker(Location target, uint64_t offset, Buffers unwritten) {
   const Sequence needed = map_->last_record();
-  CO_TRY(co_await io_.write(block, offset, from));
+  Status written;
+  if (!unwritten.empty()) written = co_await io_.write(target.block, offset, unwritten);
+  if (target.reservation != Reservation{})
+    co_return co_await versioned_.finish(target.reservation, written);
+  CO_TRY(written);
   if (guard("rewrite_waits_for_its_record")) CO_TRY(co_await context_.journal.written(needed));
   co_return ok();
 }
@@ -331,13 +395,14 @@ Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
   co_return true;
 }
 
-Task<Result<Location>> Content::make_live(LogicalBlock logical, Need need) {
+Task<Result<Location>> Content::make_live(LogicalBlock logical, Need need, PageRun pages) {
   for (;;) {
     if (!map_->can_step(logical)) CO_TRY(co_await map_->prepare_step(logical));
-    const Location found = locate(Intent::write, logical);
-    if (found.is_block()) co_return found;
+    const Location found = locate(Intent::write, logical, 0, pages);
+    if (found.needs_no_space()) co_return found;
+    if (found.needs_version()) co_return add_private_block(logical, need, pages);
     if (found.is_discarded()) {
-      CO_TRY(co_await discards_.revive({logical, found.block}));
+      CO_TRY(co_await discards_.revive({logical, found.block, found.plane}));
       continue;
     }
     ATSFS_ASSERT(found.is_hole());
@@ -353,6 +418,12 @@ Location Content::map_ready_block(LogicalBlock logical, Need need) {
   return {Location::Kind::block, *block, map_->last_record()};
 }
 
+Result<Location> Content::add_private_block(LogicalBlock logical, Need need, PageRun pages) {
+  ASSIGN(const bool is_added, versioned_.add_private_block(logical));
+  if (is_added && need == Need::write) ++context_.first_writes;
+  return locate(Intent::write, logical, 0, pages);
+}
+
 Task<Status> Content::grow_to(uint64_t end) {
   CO_TRY(co_await map_->prepare_step());
   CO_TRY(check_extension(end));
@@ -361,9 +432,18 @@ Task<Status> Content::grow_to(uint64_t end) {
 }
 
 Status Content::check_extension(uint64_t end) const {
-  if (end <= root().size || !scrub_due_) return ok();
+  if (end <= root().size) return ok();
+  if (end > max_versioned_bytes && !map_->epochs().is_private({}))
+    return fail(too_large_for_snapshots());
+  if (!scrub_due_) return ok();
   TRY(session_.alive());
+  if (scrub_needs_space_) return fail(pool_is_dry());
   return fail(Code::io, "an earlier change of this file's size failed halfway; try again");
+}
+
+Task<> Content::outwait_earlier_requests() {
+  shortcuts_.recall_all();
+  co_await ranges_.outwait_earlier();
 }
 
 Task<Status> Content::sync() { co_return co_await io_.flush(); }

@@ -14,6 +14,7 @@
 //   later request grows the file. If only the record of its size is refused, a second one takes
 //   that back, and size() has never shown it.
 // - A write of up to a MiB sends nothing until it has all its blocks.
+// - A cut can come during any wait, so whatever has waited asks again what is private.
 // - After finish(), nothing that was sent for this file is unflushed, on any path through here.
 #pragma once
 
@@ -23,6 +24,7 @@
 #include "map/part_discards.h"
 #include "map/range_lock.h"
 #include "map/shortcuts.h"
+#include "map/versioned_io.h"
 
 namespace atsfs {
 
@@ -32,6 +34,8 @@ class Content {
 
   const std::shared_ptr<JournalledMap>& map() const { return map_; }
   Discards& discards() { return discards_; }
+  VersionedIo& versioned() { return versioned_; }
+  Runtime& runtime() const { return session_.runtime(); }
   const RootPage& root() const { return map_->root(); }
   uint64_t size() const;
   Tenure tenure() const { return map_->tenure(); }
@@ -46,13 +50,16 @@ class Content {
   Shortcuts& shortcuts() { return shortcuts_; }
   // What a Shortcut holds in place of a lock for each request.
   std::optional<RangeLock::Ticket> try_share_everything() { return ranges_.try_share_everything(); }
+  // Returns when every request so far has ended, on workers too. It holds up no later one.
+  Task<> outwait_earlier_requests();
   // From any thread.
   void note_write(WallTime time) { written_at_.store(time, std::memory_order_relaxed); }
   // Locates the first block of a Shortcut's write, and maps it if it is a hole. No block if that
   // would take a wait, or if write() would do better.
   Location try_place(uint64_t begin, uint64_t end);
-  // For a Shortcut's write that its worker could not finish. It is durable when this returns.
-  Task<Status> rewrite(Block block, uint64_t offset, Buffers from);
+  // For a Shortcut's write that its worker could not finish. `unwritten` is its data, unless the
+  // worker has written that. It is durable when this returns.
+  Task<Status> finish_for_a_worker(Location target, uint64_t offset, Buffers unwritten);
   void set_thread(ThreadId thread) { io_.set_thread(thread); }  // of the latest request
 
   // These two are about space that no free region has, and not about the pool's brief waits.
@@ -65,6 +72,9 @@ class Content {
 
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
+  // The caller must see afterwards that the snapshot had not been removed.
+  Task<Result<uint64_t>> read_snapshot(SnapshotRow snapshot, uint64_t offset, Buffers into);
+  Task<Result<uint64_t>> seek_snapshot(SnapshotRow snapshot, uint64_t offset, bool for_data);
   Task<Status> write(uint64_t offset, Buffers from);
   Task<Status> sync();
 
@@ -77,8 +87,10 @@ class Content {
   Task<Status> reserve(uint64_t offset, uint64_t length, bool keep_size);
   Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
   Task<Status> truncate(uint64_t size);
-  // Zeroes whatever a crash or a failed write may have left beyond the end of the file.
+  // Zeroes whatever a crash or a failed write may have left beyond the end of the file. Under a
+  // snapshot that can need a block, for which only the second waits.
   Task<Status> scrub();
+  Task<Status> scrub_when_there_is_space();
   Task<Status> discard_everything();
 
  private:
@@ -97,12 +109,19 @@ class Content {
     bool is_taken_back = false;
   };
 
-  Location locate(Intent intent, LogicalBlock logical, uint64_t end = 0) {
-    return map_->locate(the_core, intent, logical, end);
+  Location locate(Intent intent, LogicalBlock logical, uint64_t end = 0,
+                  PageRun pages = PageRun::whole()) {
+    return map_->locate(the_core, intent, logical, end, pages);
   }
   Task<Status> read_piece(uint64_t offset, Buffers into);
+  // The first MiB from `logical` on that is live, or that is not. It may lie beyond data_end().
+  Task<Result<LogicalBlock>> seek_in_plane_0(LogicalBlock logical, bool for_data);
+  LogicalBlock data_end(uint64_t file_size) const;
+  Result<uint64_t> answer_seek(uint64_t offset, bool for_data, LogicalBlock found,
+                               uint64_t file_size) const;
   Task<Status> write_at_once(uint64_t offset, Buffers from);
   Task<Status> write_if_it_fits(uint64_t offset, Buffers from, Starved& starved);
+  Task<Status> wait_for_a_block(Duration deadline);
   // Waits for space and calls `again`, for as long as that leaves the same block starved.
   Task<Status> retry_while_starved(Starved& starved, Attempt again);
   Task<Status> write_pieces(uint64_t offset, Buffers from, Starved& starved);
@@ -118,12 +137,19 @@ class Content {
   void take_back_unwritten_growth();
   Status check_extension(uint64_t end) const;
   Task<Status> scrub_before_growing(uint64_t end);
-  // Gives `logical` a block. It stays a hole if the pool is dry.
-  Task<Result<Location>> make_live(LogicalBlock logical, Need need);
+  // Gives `logical` a private block. It stays a hole if the pool is dry.
+  Task<Result<Location>> make_live(LogicalBlock logical, Need need,
+                                   PageRun pages = PageRun::whole());
   // Within a step that the caller has prepared. It stays a hole if the pool is dry.
   Location map_ready_block(LogicalBlock logical, Need need);
+  Result<Location> add_private_block(LogicalBlock logical, Need need, PageRun pages);
 
   Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
+  // Calls `attempt` again whenever it has met a dry pool, and space has come.
+  Task<Status> retry_while_dry(Attempt attempt);
+  Task<Status> try_to_zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
+  Task<Status> try_to_truncate(uint64_t size);
+  Task<Status> zero_in_versions(uint64_t begin, uint64_t end);
   Task<Status> extend(uint64_t end);
   Task<Status> record_size(uint64_t size);
   Task<Status> zero_in_place(uint64_t begin, uint64_t end, Locking locking = Locking::by_page);
@@ -138,6 +164,7 @@ class Content {
   const std::shared_ptr<JournalledMap> map_;  // a checkpoint or a read-ahead can outlive us
   BlockIo io_;
   Discards discards_;
+  VersionedIo versioned_{context_, *map_, io_, discards_};
   PartDiscards part_discards_;
   Shortcuts shortcuts_;
   RangeLock ranges_;
@@ -155,6 +182,7 @@ class Content {
   // In an adopted tenure a truncate that was cut short is made again, so what lies beyond the end
   // has been reserved. After a takeover that cannot be told.
   bool keeps_reservation_;
+  bool scrub_needs_space_ = false;  // a truncate has met a dry pool
 };
 
 inline LogicalBlock block_at(uint64_t offset) { return {uint32_t(offset / block_bytes)}; }

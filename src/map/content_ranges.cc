@@ -30,15 +30,31 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
     CO_TRY(co_await attempt());
     CO_TRY(co_await retry_while_starved(starved, attempt));
   }
-  if (!keep_size) CO_TRY(co_await extend(offset + length));
+  const Attempt extending = [&] { return extend(offset + length); };
+  if (!keep_size) CO_TRY(co_await retry_while_dry(extending));
   co_return co_await map_->written();
 }
 
 Task<Status> Content::reserve_if_it_fits(LogicalBlock logical, Starved& starved) {
   auto ticket = co_await ranges_.shared(offset_of(logical), offset_of(logical + 1));
+  // Only holes get blocks. What a snapshot shares stays shared, so an overwrite can need space.
+  if (!map_->can_step(logical)) CO_TRY(co_await map_->prepare_step(logical));
+  if (map_->is_versioned() && versioned_.may_have_data(logical)) co_return ok();
   CO_ASSIGN(const Location target, co_await make_live(logical, Need::reservation));
-  if (!target.is_block()) starved = logical;
+  if (!target.needs_no_space()) starved = logical;
   co_return ok();
+}
+
+Task<Status> Content::retry_while_dry(Attempt attempt) {
+  Duration deadline = context_.deadline(session_.patience());
+  for (;;) {
+    const Sequence before = map_->last_record();
+    const Status status = co_await attempt();
+    if (!met_a_dry_pool(status)) co_return status;
+    reached("trim_waited_for_space");
+    if (map_->last_record() != before) deadline = context_.deadline(session_.patience());
+    CO_TRY(co_await wait_for_a_block(deadline));
+  }
 }
 
 Task<Status> Content::extend(uint64_t end) {
@@ -66,6 +82,10 @@ Task<Status> Content::record_size(uint64_t size) {
 }
 
 Task<Status> Content::truncate(uint64_t size) {
+  return retry_while_dry([=, this] { return try_to_truncate(size); });
+}
+
+Task<Status> Content::try_to_truncate(uint64_t size) {
   CO_TRY(check_range(size, 0));
   CO_TRY(co_await scrub_before_growing(size));
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
@@ -84,22 +104,29 @@ Task<Status> Content::truncate(uint64_t size) {
   if (is_cut) status = co_await clear_beyond_end();
   if (!status) {
     scrub_due_ = true;
+    scrub_needs_space_ = met_a_dry_pool(status);
     touched_ = false;
   }
   // The file has its new size for good. The next change clears what the array had no room to.
-  co_return is_cut && failed_with(status, Code::no_space) ? ok() : status;
+  co_return is_cut && (failed_with(status, Code::no_space) || met_a_dry_pool(status)) ? ok()
+                                                                                      : status;
 }
 
 Task<Status> Content::scrub_before_growing(uint64_t end) {
-  co_return end > root().size ? co_await scrub() : ok();
+  co_return end > root().size ? co_await scrub_when_there_is_space() : ok();
+}
+
+Task<Status> Content::scrub_when_there_is_space() {
+  return retry_while_dry([this] { return scrub(); });
 }
 
 Task<Status> Content::scrub() {
   if (!scrub_due_ && failed_end_ == 0) co_return ok();
   reached("scrubbed_beyond_end");
+  CO_TRY(co_await map_->settle_table());
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
   if (scrub_due_ && root().mapped_end > block_at(root().size)) CO_TRY(co_await clear_beyond_end());
-  scrub_due_ = false;
+  scrub_due_ = scrub_needs_space_ = false;
   if (failed_end_ > 0 && may_be_viewed_longer_) CO_TRY(co_await make_end_known());
   CO_TRY(co_await zero_in_place(root().size, failed_end_, Locking::by_caller));
   failed_end_ = 0;
@@ -124,13 +151,18 @@ Task<Status> Content::clear_beyond_end() {
     CO_TRY(co_await zero_in_place(offset_of(end), max_file_bytes, Locking::by_caller));
   } else {
     CO_TRY(co_await discard(end, logical_end, Locking::by_caller));
-    map_->amend_root().mapped_end = std::min(root().mapped_end, end);
+    // Older versions may still have blocks there.
+    if (!map_->is_versioned()) map_->amend_root().mapped_end = std::min(root().mapped_end, end);
   }
   // The zeros must be durable before a later record can make the file longer again.
   co_return co_await context_.journal.flush(Lane::metadata);
 }
 
 Task<Status> Content::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
+  return retry_while_dry([=, this] { return try_to_zero(offset, length, mode, keep_size); });
+}
+
+Task<Status> Content::try_to_zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
   note_write(session_.runtime().wall_time());
@@ -162,12 +194,12 @@ Task<Status> Content::discard_if_emptied(uint64_t begin, uint64_t end) {
   if (begin >= end) co_return ok();
   const LogicalBlock logical = block_at(begin);
   CO_TRY(co_await map_->load(logical));
-  if (!locate(Intent::read, logical).is_block()) co_return ok();
+  if (!locate(Intent::write, logical).is_block()) co_return ok();
   if (!part_discards_.note(begin, end, root().size)) co_return ok();
 
   auto ticket = co_await ranges_.exclusive(offset_of(logical), offset_of(logical + 1));
   CO_TRY(co_await map_->load(logical));
-  const Location found = locate(Intent::read, logical);
+  const Location found = locate(Intent::write, logical);
   if (!found.is_block()) co_return ok();
   {
     auto turn = co_await context_.reading_emptied_blocks.acquire();
@@ -181,7 +213,7 @@ Task<Status> Content::discard_if_emptied(uint64_t begin, uint64_t end) {
 
 Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end, Locking locking) {
   while (begin < end) {
-    const LogicalBlock logical = map_->skip_absent_pages(block_at(begin));
+    const LogicalBlock logical = map_->skip_holes(block_at(begin));
     begin = std::max(begin, offset_of(logical));
     if (logical >= root().mapped_end || begin >= end) break;
     const bool partial = begin % block_bytes != 0 || end - begin < block_bytes;
@@ -199,11 +231,16 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end, Locking lockin
     } else {
       CO_TRY(co_await map_->load(logical));
       std::vector<Block> blocks;
+      std::vector<LogicalBlock> others;  // only in a file that has versions
       for (LogicalBlock next = logical; next < stop; ++next) {
         const Location target = locate(Intent::write, next);
         if (target.is_block()) blocks.push_back(target.block);
+        if (!target.is_block() && !target.is_hole() && !target.is_discarded())
+          others.push_back(next);
       }
       CO_TRY(co_await io_.zero(blocks));
+      for (const LogicalBlock other : others)
+        CO_TRY(co_await versioned_.zero(other, PageRun::whole()));
     }
     begin = step_end;
   }
@@ -214,10 +251,32 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end, Locking lockin
 Task<Status> Content::zero_part_of_block(uint64_t begin, uint64_t end) {
   if (begin >= end) co_return ok();
   CO_TRY(co_await map_->load(block_at(begin)));
-  const Location target = locate(Intent::write, block_at(begin));
+  const Location target =
+      locate(Intent::write, block_at(begin), 0, PageRun::around(begin, end - begin));
   ATSFS_ASSERT(!target.needs_core());
+  if (target.needs_version() || target.lacks_pages())
+    co_return co_await zero_in_versions(begin, end);
   if (!target.is_block()) co_return ok();
   co_return co_await io_.zero(target.block, begin, end);
+}
+
+// Part of a page takes an ordinary write of zeros.
+Task<Status> Content::zero_in_versions(uint64_t begin, uint64_t end) {
+  static constexpr std::array<uint8_t, page_bytes> zeros{};
+  const LogicalBlock logical = block_at(begin);
+  const auto [middle, tail] = whole_pages_of(begin, end);
+  if (middle < tail)
+    CO_TRY(co_await versioned_.zero(logical, PageRun::around(middle, tail - middle)));
+  for (const auto& [from, to] : {std::pair(begin, middle), std::pair(tail, end)}) {
+    if (from == to) continue;
+    CO_TRY(co_await map_->load(logical));
+    if (!versioned_.has_data(logical, PageRun::around(from, to - from))) continue;
+    const iovec edge = as_iovec(std::span(zeros).first(to - from));
+    Starved starved;
+    CO_TRY(co_await write_piece(from, {&edge, 1}, starved));
+    if (starved) co_return fail(pool_is_dry());
+  }
+  co_return ok();
 }
 
 Task<Status> Content::discard(LogicalBlock first, LogicalBlock end, Locking locking) {
@@ -225,7 +284,7 @@ Task<Status> Content::discard(LogicalBlock first, LogicalBlock end, Locking lock
   const bool must_lock = locking == Locking::by_page && guard("discard_drains_io");
   bool any = false;
   for (;; first = page_end(first)) {
-    first = map_->skip_absent_pages(first);
+    first = map_->skip_holes(first);
     if (first >= std::min(end, root().mapped_end)) break;
     const LogicalBlock stop = std::min(end, page_end(first));
     std::optional<RangeLock::Ticket> ticket;
@@ -233,10 +292,14 @@ Task<Status> Content::discard(LogicalBlock first, LogicalBlock end, Locking lock
       ticket.emplace(co_await ranges_.exclusive(offset_of(first), offset_of(stop)));
     }
     CO_ASSIGN(bool had_blocks, co_await discards_.discard(first, stop - first));
-    if (!had_blocks) continue;
+    Status trimmed;
+    if (map_->is_versioned() && !discards_.is_deleted()) {
+      trimmed = co_await versioned_.trim(first, std::min(stop, root().mapped_end), had_blocks);
+    }
     // At once, in case a later page fails; and again at the end, in case the tidier has been.
-    if (!std::exchange(any, true)) context_.tidy_queue.add(root().file, tidy_delay);
-    co_await session_.runtime().yield();
+    if (had_blocks && !std::exchange(any, true)) context_.tidy_queue.add(root().file, tidy_delay);
+    CO_TRY(trimmed);
+    if (had_blocks) co_await session_.runtime().yield();
   }
   if (!any) co_return ok();
   context_.tidy_queue.add(root().file, tidy_delay);

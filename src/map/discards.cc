@@ -51,6 +51,7 @@ JournalRecord Discards::record_of(Change change, Discarded discarded) {
 Task<Result<bool>> Discards::discard(LogicalBlock first, uint32_t count) {
   ATSFS_ASSERT(count <= page_end(first) - first);
   CO_TRY(co_await map_.prepare_step(first, Plane{}));
+  if (!is_deleted_ && !map_.epochs().is_private({})) co_return false;
   const uint64_t live = std::ranges::count_if(map_.entries(first).first(count), &MapEntry::is_live);
   if (live == 0) co_return false;
   map_.commit({.change = Change::discard, .logical = first, .count = count, .value = live});
@@ -65,6 +66,7 @@ void Discards::discard(LogicalBlock logical, const Version& version) {
 }
 
 Task<Status> Discards::discard_wide_planes() {
+  is_deleted_ = true;
   CO_TRY(co_await map_.load_headers());
   for (Plane plane{1}; plane.value <= map_.root().planes; ++plane) {
     for (LogicalBlock next = map_.skip_absent_leaves(plane, {});

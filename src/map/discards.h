@@ -22,11 +22,13 @@ class Discards {
   Discards(ImageContext& context, JournalledMap& map, BlockIo& io);
 
   // Within one page of plane 0, whose range the caller has locked. Returns whether any was live.
+  // It does nothing while a snapshot shares plane 0.
   Task<Result<bool>> discard(LogicalBlock first, uint32_t count);
   // In a step, for a version in a wide plane that has a live block. It becomes a MiB of zeros.
   void discard(LogicalBlock logical, const Version& version);
-  // For a deleted file: discards every such version.
+  // For a deleted file: discards every such version. From then on no snapshot counts.
   Task<Status> discard_wide_planes();
+  bool is_deleted() const { return is_deleted_; }
   // Zeroes the block and makes it live, or waits for another request that is doing so. The caller
   // looks at the entry again.
   Task<Status> revive(Discarded discarded);
@@ -74,6 +76,7 @@ class Discards {
   // Those that may have discarded blocks, each with its last discard.
   std::map<Span, uint64_t> spans_;
   bool lacks_wide_spans_ = false;  // of earlier tenures, which need the headers
+  bool is_deleted_ = false;
   Signal revived_;
 };
 

@@ -25,19 +25,28 @@ std::optional<MapEntry> JournalledMap::entry_with_unpublished(ThreadId thread,
   return found && tenure_ == Tenure{} ? unpublished_.over(logical, *found) : found;
 }
 
-Location JournalledMap::locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end) {
+Location JournalledMap::locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end,
+                               PageRun pages) {
   using enum Location::Kind;
   const auto lock = lock_for(thread);
   if (end > root().size) return {needs_core};
+  if (is_versioned()) {
+    if (const auto location = locate_in_versions(thread, intent, logical, pages)) return *location;
+  }
   const std::optional<MapEntry> found = entry_with_unpublished(thread, logical);
   if (!found) return {needs_core};
 
   if (found->is_hole()) return {hole};
   if (!found->is_live()) return {discarded, found->block()};
   if (intent == Intent::read) return {block, found->block()};
+  return overwrite_of(thread, logical, found->block());
+}
+
+Location JournalledMap::overwrite_of(ThreadId thread, LogicalBlock logical, Block block) const {
   // The block and the size follow from these records. Later ones would cost a second round trip.
-  if (thread == the_core) return {block, found->block(), last_record_};
-  return is_settled(logical) ? Location{block, found->block()} : Location{unsettled};
+  if (thread == the_core) return {Location::Kind::block, block, last_record_};
+  if (!is_settled(logical)) return {Location::Kind::unsettled};
+  return {Location::Kind::block, block};
 }
 
 Task<Status> JournalledMap::fetch(LogicalBlock logical, std::optional<Plane> plane) {

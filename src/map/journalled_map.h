@@ -22,6 +22,8 @@ struct NewVersion {
   Block block;    // none for zeros
 };
 
+Error too_large_for_snapshots();
+
 // For commit(): a `revive`, `free` or `drop` of a version, or in a wide plane a `discard` or `map`.
 JournalRecord record_about(Change change, LogicalBlock logical, const Version& version);
 
@@ -33,9 +35,21 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   // Empty unless this is a view.
   Unpublished& unpublished() { return unpublished_; }
 
-  // Where a read or a write of `logical` goes, in a file that must be at least `end` bytes long.
-  // It never waits, and takes the lock only on a worker.
-  Location locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end = 0);
+  // Where a read or a write of those pages of `logical` goes, in a file that must be at least `end`
+  // bytes long. It never waits, and takes the lock only on a worker.
+  Location locate(ThreadId thread, Intent intent, LogicalBlock logical, uint64_t end = 0,
+                  PageRun pages = PageRun::whole());
+  // False for as long as plane 0 is all that the file has.
+  bool is_versioned() const {
+    return root().has_table || root().planes > 0 || root().has_origin() ||
+           unpublished_.last_plane() != Plane{};
+  }
+  // `first`, or the next MiB that may have an entry in any plane, or logical_end. It needs the
+  // headers.
+  LogicalBlock skip_holes(LogicalBlock first) const {
+    return std::min({skip_absent_pages(first), skip_absent_wide_leaves(first),
+                     unpublished_.next_mapped(first)});
+  }
 
   // Loads the page for a request that is waiting.
   Task<Status> fetch(LogicalBlock logical, std::optional<Plane> plane = {});
@@ -56,10 +70,18 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   // Returns once every record of this file so far is on the device.
   Task<Status> written() { return context_.journal.written(last_record_); }
 
-  // journalled_versions.cc has the next seven. Only add_index_blocks() waits.
+  // journalled_versions.cc has all from here to drop().
   // Every version of that MiB, whoever sees it. Nothing if a page has to be loaded.
   std::optional<Versions> versions(ThreadId thread, LogicalBlock logical);
   Versions loaded_versions(LogicalBlock logical);  // on the core, after load() or prepare_step()
+  // Where the image's pages come from. Nothing if a page has to be loaded.
+  std::optional<std::vector<PageSource>> sources(ThreadId thread, LogicalBlock logical,
+                                                 PageRun pages);
+  // Loads the index, and writes the table again if its copies may differ. A tenure must do this
+  // before its first change.
+  Task<Status> settle_table();
+  // With the turn of epochs(): gives the file an empty table, if it has none. It waits for space.
+  Task<Status> add_table();
   // Gives the file its two index blocks, if it lacks them. It waits for space.
   Task<Status> add_index_blocks();
   // In a step: finds the lowest wide plane that is empty at `logical`, and gives it its map blocks.
@@ -90,6 +112,11 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   // The core is the only one to change the map, so only a worker takes the lock to read it.
   std::unique_lock<BriefMutex> lock_for(ThreadId thread);
   std::optional<MapEntry> entry_with_unpublished(ThreadId thread, LogicalBlock logical);
+  std::optional<Versions> find_versions(ThreadId thread, LogicalBlock logical);
+  // Nothing if plane 0 decides, as in a file with no versions.
+  std::optional<Location> locate_in_versions(ThreadId thread, Intent intent, LogicalBlock logical,
+                                             PageRun pages);
+  Location overwrite_of(ThreadId thread, LogicalBlock logical, Block block) const;
   void note_unsettled(const JournalRecord& record);
   bool is_settled(LogicalBlock logical) const;  // no unwritten record is about it
   bool has_room() const;

@@ -6,6 +6,40 @@ namespace atsfs {
 
 std::optional<Versions> JournalledMap::versions(ThreadId thread, LogicalBlock logical) {
   const auto lock = lock_for(thread);
+  return find_versions(thread, logical);
+}
+
+std::optional<std::vector<PageSource>> JournalledMap::sources(ThreadId thread, LogicalBlock logical,
+                                                              PageRun pages) {
+  const auto lock = lock_for(thread);
+  const std::optional<Versions> found = find_versions(thread, logical);
+  if (!found || !epochs().is_loaded()) return std::nullopt;
+  return resolve(*found, epochs().images_sight(), pages);
+}
+
+std::optional<Location> JournalledMap::locate_in_versions(ThreadId thread, Intent intent,
+                                                          LogicalBlock logical, PageRun pages) {
+  using enum Location::Kind;
+  const std::optional<Versions> found = find_versions(thread, logical);
+  if (!found || !epochs().is_loaded()) return Location{needs_core};
+  if (intent == Intent::read) {
+    const std::vector<PageSource> runs = resolve(*found, epochs().images_sight(), pages);
+    if (runs.size() != 1) return Location{scattered};
+    return Location{runs[0].kind == PageSource::Kind::block ? block : hole, runs[0].block};
+  }
+  const Version* newest = newest_seen(*found, epochs().images_sight());
+  const Epoch epoch = newest ? newest->epoch : Epoch{};
+  if (!epochs().is_private(epoch)) return Location{needs_version};
+  if (epoch == Epoch{}) return std::nullopt;
+  if (newest->entry.is_hole()) return Location{needs_version};
+  const Block its_block = newest->entry.block();
+  if (newest->entry.is_discarded())
+    return Location{.kind = discarded, .block = its_block, .plane = newest->plane};
+  if (!newest->mask.has(pages)) return Location{lacks_pages, its_block};
+  return overwrite_of(thread, logical, its_block);
+}
+
+std::optional<Versions> JournalledMap::find_versions(ThreadId thread, LogicalBlock logical) {
   const std::optional<MapEntry> base = entry_with_unpublished(thread, logical);
   if (!base) return std::nullopt;
   Versions found;
@@ -43,12 +77,34 @@ Task<Status> JournalledMap::add_index_blocks() {
   co_return ok();
 }
 
+Task<Status> JournalledMap::add_table() {
+  if (root().has_table) co_return ok();
+  CO_TRY(co_await add_index_blocks());
+  CO_TRY(co_await epochs().write_first_table());
+  std::scoped_lock lock(mutex());
+  amend_root().has_table = true;
+  co_return ok();
+}
+
+Task<Status> JournalledMap::settle_table() {
+  ATSFS_ASSERT(tenure_ != Tenure{});
+  if (epochs().is_settled()) CO_TRY(co_await load_index());
+  if (!epochs().is_settled()) {
+    const auto turn = co_await epochs().take_turn();
+    if (!epochs().is_settled()) CO_TRY(co_await epochs().write(epochs().table()));
+    CO_TRY(co_await load_index());
+  }
+  // A host died between a cut and its seal, so an epoch has no name.
+  if (root().has_table && root().newest_epoch > epochs().table().epoch && !root().collection_due &&
+      !epochs().is_cut()) {
+    amend_root().collection_due = true;
+  }
+  co_return ok();
+}
+
 Result<std::optional<Plane>> JournalledMap::make_room_for_a_version(LogicalBlock logical) {
   ATSFS_ASSERT(root().has_index() && is_loaded(logical));
-  if (logical >= wide_end) {
-    return fail(Code::too_large, "a file with snapshots can be at most {}",
-                format_size(max_versioned_bytes));
-  }
+  if (logical >= wide_end) return fail(too_large_for_snapshots());
   Plane plane{1};
   while (plane.value <= max_planes && wide_entry(the_core, plane, logical) != WideEntry{}) ++plane;
   if (plane.value > max_planes) {
@@ -94,6 +150,11 @@ bool JournalledMap::drop(LogicalBlock logical, const Version& version, HeldRegio
   if (has_changed && guard("only_an_unchanged_version_is_dropped")) return false;
   commit(record_about(Change::drop, logical, version), region);
   return true;
+}
+
+Error too_large_for_snapshots() {
+  return {Code::too_large,
+          fmt::format("a file with snapshots can be at most {}", format_size(max_versioned_bytes))};
 }
 
 JournalRecord record_about(Change change, LogicalBlock logical, const Version& version) {

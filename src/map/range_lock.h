@@ -23,6 +23,7 @@ class RangeLock {
     bool exclusive;
     std::vector<Range*> behind{};
     Signal* granted = nullptr;  // while it waits
+    uint64_t arrival = 0;
   };
   using Position = std::list<Range>::iterator;
 
@@ -43,19 +44,29 @@ class RangeLock {
 
   // `on_exclusive` is called as each exclusive request arrives.
   RangeLock(Runtime& runtime, std::function<void()> on_exclusive)
-      : runtime_(runtime), on_exclusive_(std::move(on_exclusive)) {}
+      : runtime_(runtime), on_exclusive_(std::move(on_exclusive)), oldest_ended_(runtime) {}
 
   std::optional<Ticket> try_share_everything() {
     if (exclusive_count_ > 0) return std::nullopt;
-    return Ticket(*this, ranges_.insert(ranges_.end(), {0, UINT64_MAX, false}));
+    return Ticket(*this, add({0, UINT64_MAX, false}));
   }
   Task<Ticket> shared(uint64_t begin, uint64_t end) { return acquire({begin, end, false}); }
   Task<Ticket> exclusive(uint64_t begin, uint64_t end) { return acquire({begin, end, true}); }
+  // Returns when every request that has arrived so far has ended. It holds up no later one.
+  Task<> outwait_earlier() {
+    const uint64_t last = arrivals_;
+    while (!ranges_.empty() && ranges_.front().arrival <= last) co_await oldest_ended_.wait();
+  }
 
  private:
+  Position add(Range range) {
+    range.arrival = ++arrivals_;
+    return ranges_.insert(ranges_.end(), std::move(range));
+  }
+
   Task<Ticket> acquire(Range range) {
     ATSFS_ASSERT(range.begin <= range.end);
-    const Position position = ranges_.insert(ranges_.end(), range);
+    const Position position = add(range);
     exclusive_count_ += range.exclusive;
     if (range.exclusive) on_exclusive_();
     if (queue_before(position, *position)) {
@@ -83,6 +94,7 @@ class RangeLock {
     exclusive_count_ -= range->exclusive;
     const std::vector<Range*> waiters = std::move(range->behind);
     const Position next = ranges_.erase(range);
+    if (next == ranges_.begin()) oldest_ended_.notify_all();
     for (Range* waiter : waiters) {
       if (!queue_before(next, *waiter)) waiter->granted->notify_one();
     }
@@ -92,6 +104,8 @@ class RangeLock {
   const std::function<void()> on_exclusive_;
   std::list<Range> ranges_;  // granted and waiting, oldest first
   size_t exclusive_count_ = 0;
+  uint64_t arrivals_ = 0;
+  Signal oldest_ended_;
 };
 
 }  // namespace atsfs

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "map/by_block.h"
+#include "map/scattered_read.h"
 
 namespace atsfs {
 namespace {
@@ -88,15 +89,36 @@ Task<Served> Shortcut::vouch(ThreadId worker) {
 Task<> Shortcut::read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served,
                             bool& has_asked) {
   const uint64_t length = total_bytes(into);
+  const PageRun pages = PageRun::around(offset, length);
+  JournalledMap& map = *content_.map();
   const Location source =
-      content_.map()->locate(worker, Intent::read, block_at(offset), offset + length);
+      map.locate(worker, Intent::read, block_at(offset), offset + length, pages);
   if (source.is_hole() || source.is_discarded()) co_return fill_with_zeros(into);
-  if (can_reach(source) && channel(worker).takes_reads(length)) {
-    has_asked = true;
-    const auto turn = co_await line(worker).take(length);
-    if (co_await channel(worker).read(sector_of(source.block, offset), into)) co_return;
+  if (source.is_block()) {
+    if (co_await read_run(worker, source.block, offset, into, has_asked)) co_return;
+  }
+  if (source.kind == Location::Kind::scattered) {
+    auto read = [&](Block block, uint64_t at, Buffers part) {
+      return read_run(worker, block, at, part, has_asked);
+    };
+    if (auto sources = map.sources(worker, block_at(offset), pages)) {
+      const Status status = co_await read_scattered(channel(worker).runtime(), *std::move(sources),
+                                                    offset, into, read);
+      if (status) co_return;
+    }
   }
   served.kind = declined;
+}
+
+Task<Status> Shortcut::read_run(ThreadId worker, Block block, uint64_t offset, Buffers into,
+                                bool& has_asked) {
+  const uint64_t length = total_bytes(into);
+  if (first_sector(block) < volume_end_ && channel(worker).takes_reads(length)) {
+    has_asked = true;
+    const auto turn = co_await line(worker).take(length);
+    if (co_await channel(worker).read(sector_of(block, offset), into)) co_return ok();
+  }
+  co_return fail(Code::not_ready, "the core must read this");
 }
 
 Task<Served> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
@@ -129,10 +151,20 @@ Task<Served> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
 }
 
 Task<Location> Shortcut::place(ThreadId worker, uint64_t begin, uint64_t end) {
-  Location target = content_.map()->locate(worker, Intent::write, block_at(begin), end);
+  const LogicalBlock logical = block_at(begin);
+  const PageRun pages = PageRun::around(begin, std::min(end, offset_of(logical + 1)) - begin);
+  Location target = content_.map()->locate(worker, Intent::write, logical, end, pages);
   if (target.is_block() || target.needs_core()) co_return target;
   co_await context_.session.runtime().enter();
   target = content_.try_place(begin, end);
+  // Only a write's last block is reserved, after which nothing can decline the write.
+  if (target.lacks_pages() && is_within_block(begin, end - begin) &&
+      first_sector(target.block) < volume_end_ &&
+      !content_.versioned().is_reserved(logical, pages)) {
+    reached("first_write_on_a_worker");
+    target.kind = Location::Kind::block;
+    target.reservation = content_.versioned().reserve(logical, pages);
+  }
   co_await channel(worker).runtime().enter();
   co_return target;
 }
@@ -149,14 +181,14 @@ Task<> Shortcut::write_piece(ThreadId worker, Location target, uint64_t offset, 
   if (is_done && must_await_record) {
     is_done = co_await context_.journal.written_mark().reaches(*target.needed, here);
   }
-  if (is_done) co_return;
+  if (is_done && target.reservation == Reservation{}) co_return;
   // It may have landed, so it must not be refused later for want of the lease that it has now.
   if (!guard("doubtful_write_keeps_its_lease")) {
     served.kind = declined;
     co_return;
   }
   const Status rewritten = co_await run_on(context_.session.runtime(), here, [&] {
-    return content_.rewrite(target.block, offset, from);
+    return content_.finish_for_a_worker(target, offset, is_done ? Buffers() : from);
   });
   if (rewritten || !served.is_done()) co_return;
   served = {guard("failed_rewrite_is_final") ? failed : declined, rewritten.error()};

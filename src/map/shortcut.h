@@ -8,7 +8,8 @@
 // - Errors, and waits for space, a page or a lease, are the core's. So is a write's failure.
 // - A write is declined only if none of it was sent, because the Handle may refuse it.
 // - It writes only whole pages: see BlockIo.
-// - It changes no metadata, but asks the core to map a hole. The file's size stays as it is.
+// - It changes no metadata, but asks the core to map a hole, or to begin and finish a first write.
+// The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.
 // - It does no request without a command, which shows that this host has not been taken over.
 // - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
@@ -86,6 +87,8 @@ class Shortcut {
   // Each within one block. The first piece that is not done says so in `served`.
   Task<> read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served,
                     bool& has_asked);
+  Task<Status> read_run(ThreadId worker, Block block, uint64_t offset, Buffers into,
+                        bool& has_asked);
   Task<> write_piece(ThreadId worker, Location target, uint64_t offset, Buffers from,
                      Served& served);
 

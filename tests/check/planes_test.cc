@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "check/views/inspect.h"
+#include "map/snapshots.h"
 #include "tests/check/scene.h"
 #include "tests/simulation/cluster/plane_driver.h"
 
@@ -120,6 +121,54 @@ TEST_F(WidePlanesOnDisk, InspectShowsHeadersAndLeaves) {
   EXPECT_EQ(must(run(inspect(reader, {"sector", leaf[1]["sector"].dump()})))[0], leaf[1]);
   EXPECT_TRUE(failed_with(run(inspect(reader, {"plane", "planes.raw", "3"})), Code::not_found));
   EXPECT_TRUE(failed_with(run(inspect(reader, {"snapshots", "a.raw"})), Code::not_found));
+}
+
+class SnapshotsOnDisk : public testing::Test, sim::WithSnapshots, public Scene {
+ protected:
+  // Only the snapshot then has the data of MiB 1.
+  SnapshotsOnDisk() {
+    const auto image = must(run(volume(0).open(a)));
+    must(run(image->reserve(0, 0, true)));
+    must(run(take_snapshots({image->image().content().get()}, "nightly", {})));
+    must(run(image->zero(MiB, MiB, ZeroMode::punch, true)));
+    table = image->image().content()->root().table_address();
+    must(run(image->close()));
+    unmount_all();
+  }
+
+  PageAddress table;
+};
+
+TEST_F(SnapshotsOnDisk, ARepairKeepsATableWithOneSpoiltCopy) {
+  garble(table.copies[0]);
+  EXPECT_THAT(problems(), testing::ElementsAre(Problem::degraded_mirror));
+  must(repair());
+  EXPECT_THAT(problems(), IsEmpty());
+  const Reader reader = must(run(Reader::open(world(), observer())));
+  const OrderedJson copies = must(run(inspect(reader, {"snapshots", "a.raw"})));
+  EXPECT_EQ(copies[0]["fields"]["snapshots"][0]["name"], "nightly");
+
+  must(mount(0));
+  EXPECT_FALSE(has_data(0, "/a.raw", 1));
+  const auto image = must(run(volume(0).open(a)));
+  must(run(image->reserve(0, 0, true)));
+  must(run(roll_back(*image->image().content(), "nightly")));
+  must(run(image->close()));
+  EXPECT_TRUE(has_all_data(0, "/a.raw"));
+}
+
+TEST_F(SnapshotsOnDisk, ALostTableStopsReadsAndSetsTheFileAside) {
+  wipe(table);
+  must(mount(0));
+  const auto image = must(run(volume(0).open(a)));
+  EXPECT_TRUE(failed_with(run(image->seek_data(0)), Code::damaged));
+  must(run(image->close()));
+  must(unmount(0));
+  EXPECT_THAT(problems(), testing::ElementsAre(Problem::damaged_map));
+  must(repair());
+  EXPECT_THAT(problems(), IsEmpty());
+  must(mount(0));
+  EXPECT_TRUE(failed_with(find(0, "/a.raw"), Code::not_found));
 }
 
 class WidePlanesInAJournal : public WidePlanesOnDisk, public testing::WithParamInterface<size_t> {};

@@ -37,6 +37,14 @@ void decode_as(std::span<const uint8_t> body) {
   }
 }
 
+// Thousands of rows of zeros would only take long to print.
+void decode_as_table(std::span<const uint8_t> body) {
+  SnapshotTable table;
+  uint16_t rows = 0;
+  Decoder{body}(table.file, table.epoch, rows);
+  if (rows <= max_snapshots + 1) decode_as<SnapshotTable>(body);
+}
+
 void decode_as_request(std::span<const uint8_t> body) {
   const std::string value(body.begin(), body.end());
   (void)check::request_json(body);
@@ -47,12 +55,10 @@ void decode_as_request(std::span<const uint8_t> body) {
 }
 
 constexpr std::array decoders{
-    decode_as<Superblock>,  decode_as<SlotRecord>,   decode_as<EventRecord>,
-    decode_as<JournalPage>, decode_as<RegionRecord>, decode_as<LeaseRecord>,
-    decode_as<InodeRecord>, decode_as<XattrRecord>,  decode_as<BucketRecord>,
-    decode_as<RootPage>,    decode_as<LeafPage>,     decode_as<LockRecord>,
-    decode_as<PlaneHeader>, decode_as<WideLeaf>,     decode_as<SnapshotTable>,
-    decode_as_request};
+    decode_as<Superblock>,   decode_as<SlotRecord>,  decode_as<EventRecord>, decode_as<JournalPage>,
+    decode_as<RegionRecord>, decode_as<LeaseRecord>, decode_as<InodeRecord>, decode_as<XattrRecord>,
+    decode_as<BucketRecord>, decode_as<RootPage>,    decode_as<LeafPage>,    decode_as<LockRecord>,
+    decode_as<PlaneHeader>,  decode_as<WideLeaf>,    decode_as_table,        decode_as_request};
 
 }  // namespace
 }  // namespace atsfs::fuzz

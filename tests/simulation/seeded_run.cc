@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "layout/newer_version.h"
 #include "layout/slot.h"
 #include "tests/simulation/faults/nemesis.h"
 #include "tests/simulation/inspector.h"
@@ -86,7 +87,7 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
     options.array.reservations = san::Reservations::none;
     options.array.lio_preemption = false;
   }
-  if (dice.one_in(3)) format.features = older_features;
+  if (dice.one_in(3) && !has_snapshots(seed)) format.features = older_features;
   // The simulated array keeps zeros that are written plainly in memory.
   const bool is_affordable = is_tight || options.array.write_same != san::WriteSame::none;
   if (has_reserve(seed) && is_affordable)
@@ -178,6 +179,7 @@ Duration further_fencing(SimulatedCluster& cluster) {
 }  // namespace
 
 RunSummary run_seed(uint64_t seed, RunOptions options) {
+  know_unreleased(has_snapshots(seed) ? Features::of(Feature::snapshots) : Features{});
   Dice dice(~seed);
   bool is_tight = dice.one_in(3);
   ClusterOptions drawn = draw_cluster(seed, dice, is_tight);
@@ -201,6 +203,7 @@ RunSummary run_seed(uint64_t seed, RunOptions options) {
 
   Faults faults(referee);
   WorkloadOptions load = draw_workload(dice, cluster.hosts(), duration);
+  load.snapshots = has_snapshots(seed);
   load.whole_blocks = outruns_zeroing(seed);
   Workload workload(referee, dice, load);
   Nemesis nemesis(referee, faults, workload, dice,

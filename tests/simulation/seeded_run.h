@@ -32,6 +32,9 @@ constexpr PathKind path_kind_of(uint64_t seed) {
 // In the sixth tenth of each hundred million, hosts zero ahead.
 constexpr bool has_reserve(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 5; }
 
+// In the last tenth of each hundred million, files have snapshots.
+constexpr bool has_snapshots(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 9; }
+
 struct RunSummary {
   size_t hosts = 0;
   Duration simulated{};

@@ -15,6 +15,7 @@ SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, 
 LONG_ERRORS = 1_000_000_000  # see seeded_run.h
 RESERVE = 50_000_000
 FILLED_JOURNALS = RESERVE + 9_000_000
+SNAPSHOTS = 90_000_000
 TIMED = 10_000_000_000
 # A seed has only so many faults. So a new kind of fault needs more seeds, or the others get rarer.
 THOUSANDS = [1, 1001, 2001, 3001, LONG_ERRORS + 1, LONG_ERRORS + 1001, LONG_ERRORS + 2001,
@@ -49,6 +50,13 @@ def test_seeds_whose_paths_come_and_go_share_keys_or_are_refused(first):
     assert summary.failures == {}
     assert summary.totals["seeds"] == 400 and summary.totals["takeovers"] > 200
     assert rare_paths_of(f"seeds {first}") - summary.reached.keys() == set()
+
+
+@pytest.mark.parametrize("first", [SNAPSHOTS + 1, LONG_ERRORS + SNAPSHOTS + 1, 500_000_000 + SNAPSHOTS + 1])
+def test_seeds_with_snapshots(first):
+    summary = run_campaign(program(), first, 400, JOBS)
+    assert summary.failures == {}
+    assert summary.totals["seeds"] == 400 and summary.reached["snapshot_was_read"] > 300
 
 
 def test_seeds_under_sanitizers():

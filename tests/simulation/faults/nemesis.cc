@@ -61,7 +61,7 @@ void Nemesis::run(Duration duration, std::optional<Duration> mean_gap) {
 void Nemesis::start_some_version(size_t host) {
   const bool is_old = cluster_.options().format.features == older_features && dice_.one_in(3);
   Features& known = cluster_.machine(host).mount.known_features;
-  known = is_old ? older_features : newer_features;
+  known = is_old ? older_features : Features::of_this_program();
   Machine& machine = cluster_.machine(host);
   Life* const last = machine.mounted.empty() ? nullptr : machine.mounted.back();
   const bool adopts = last && last->has_crashed() && cluster_.options().seed % 3 != 0;
@@ -83,7 +83,7 @@ void Nemesis::start_some_version(size_t host) {
     workload_.carry_on(*last, life);
   }
   machine.mount.inherited_files.clear();
-  known = newer_features;
+  known = Features::of_this_program();
 }
 
 void Nemesis::tend_hosts() {
@@ -431,7 +431,7 @@ void Nemesis::grow(Life& life) {
 
 // Often just as some host comes back, which may be old.
 void Nemesis::upgrade(Life& life) {
-  if (cluster_.options().format.features == newer_features) return;
+  if (cluster_.options().format.features != older_features) return;
   const size_t host = dice_.below(cluster_.hosts());
   if (cluster_.life(host).is_over()) {
     hosts_[host] = {};

@@ -127,6 +127,10 @@ Task<> Workload::make_request(HostUsers& host) {
       for (uint64_t depth = dice_.between(1, 3); depth > 0; --depth) queues.spawn(keep_busy(*file));
       co_await host.client.life().runtime().sleep(dice_.spread(10us, 10ms));
     }
+    if (options_.snapshots && dice_.one_in(3)) {
+      queues.spawn(snapshots_.use(host.client.life(), *file->file, dice_, some_offset(*file)));
+      co_await host.client.life().runtime().sleep(dice_.spread(1us, 10ms));
+    }
     Status status = co_await (this->*kind.on_file)(host, *file);
     if (queues.running() > 0) co_await queues.wait_until_fewer_than(1);
     if (failed_with(status, Code::stale) || failed_with(status, Code::superseded) ||

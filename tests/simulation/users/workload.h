@@ -4,6 +4,7 @@
 #include <list>
 
 #include "tests/simulation/dice.h"
+#include "tests/simulation/users/checked_snapshots.h"
 #include "tests/simulation/users/client.h"
 #include "tests/simulation/users/guests.h"
 #include "tests/simulation/users/lock_users.h"
@@ -18,6 +19,7 @@ struct WorkloadOptions {
   uint64_t max_reserve = 4;    // blocks
   bool sparse = false;         // also far into a file, where its map has leaves
   bool whole_blocks = false;   // often write several at once
+  bool snapshots = false;      // take, read and remove them beside other requests
   Duration longest_rest = 5s;  // between one user's bursts
 };
 
@@ -107,6 +109,7 @@ class Workload {
   TaskGroup users_;
   LockUsers lock_users_;
   Guests guests_;
+  CheckedSnapshots snapshots_{referee_};
 };
 
 }  // namespace atsfs::sim

@@ -1,0 +1,107 @@
+#include "map/epochs.h"
+
+#include <mutex>
+
+#include "base/hooks.h"
+#include "lease/file_records.h"
+
+namespace atsfs {
+
+Epochs::Epochs(MapCommons& commons, const RootPage& root)
+    : commons_(commons), root_(root), table_{.file = root.file}, turn_(commons.session.runtime()) {
+  review(root.has_table || root.has_origin() ? State::absent : State::loaded);
+}
+
+Task<Status> Epochs::load(Lane lane) {
+  while (state_ == State::loading) CO_TRY(co_await commons_.session.wait(commons_.loaded));
+  if (state_ == State::sight_in_doubt) {
+    co_return fail(Code::io, "a rollback of this file has failed halfway; try it again");
+  }
+  if (state_ == State::loaded) co_return ok();
+  // Without its origin, a clone would read as zeros.
+  if (root_.has_origin()) {
+    co_return fail(Code::unsupported, "this atsfs cannot use a clone; install a newer atsfs");
+  }
+  review(State::loading);
+  Status status = co_await read_table(lane);
+  // Our two reads can each have met one of a peer's two writes.
+  if (failed_with(status, Code::damaged)) status = co_await read_table(lane);
+  review(status ? State::loaded : State::absent);
+  commons_.loaded.notify_all();
+  co_return status;
+}
+
+Task<Status> Epochs::read_table(Lane lane) {
+  HostSession& session = commons_.session;
+  CO_ASSIGN(const auto copies, co_await PageCopies::read(session, root_.table_address(), 1, lane));
+  CO_ASSIGN(auto chosen, copies.choose<SnapshotTable>(0, session.geometry(), root_.file));
+  table_ = std::move(chosen.page);
+  stored_ = {chosen.version, chosen.spare_copy};
+  is_settled_ = copies.are_equal(0) || !guard("holder_makes_the_copies_equal");
+  co_return ok();
+}
+
+void Epochs::review(State state) {
+  Viewers viewers = Viewers::of(table_, root_.has_origin());
+  if (cut_) viewers.others.push_back({Sight::of(table_, *cut_)});
+  if (in_doubt_ && guard("failed_table_keeps_its_viewers")) {
+    const Viewers possible = Viewers::of(*in_doubt_, false);
+    viewers.others.insert(viewers.others.end(), possible.others.begin(), possible.others.end());
+    const bool is_a_rollback =
+        !in_doubt_->branches.empty() && in_doubt_->branches.back().first > table_.epoch;
+    if (is_a_rollback) state = State::sight_in_doubt;
+  }
+  std::scoped_lock lock(commons_.mutex);
+  state_ = state;
+  viewers_ = std::move(viewers);
+  first_private_ = viewers_.first_private_epoch();
+}
+
+Epoch Epochs::current() const {
+  return std::max({table_.epoch, root_.newest_epoch, after_last_cut_, first_private_});
+}
+
+Epoch Epochs::cut() {
+  ATSFS_ASSERT(is_loaded() && is_settled_ && root_.has_table && !cut_ && !turn_.is_free());
+  const Epoch ended = current();
+  cut_ = ended;
+  after_last_cut_ = ended + 1;
+  review(state_);
+  return ended;
+}
+
+void Epochs::end_cut() {
+  cut_.reset();
+  review(state_);
+}
+
+Task<Status> Epochs::write_copies(const SnapshotTable& table) {
+  const PageWrite page = stored_.next_write(commons_.session, table, root_.table_address());
+  PagesWritten progress = PagesWritten::neither_copy;
+  const Status status =
+      co_await write_pages(commons_.session, {&page, 1}, Lane::metadata, progress);
+  stored_.note_write(progress);
+  co_return status;
+}
+
+Task<Status> Epochs::write(SnapshotTable next) {
+  ATSFS_ASSERT(root_.has_table && !turn_.is_free() && (is_settled_ || next == table_));
+  next.epoch = std::max(next.epoch, current());
+  Status status = co_await write_copies(next);
+  // A reader of a snapshot that has gone must start again before anything overwrites its blocks.
+  if (status && guard("table_outdates_views")) {
+    status = co_await outdate_views(commons_.session, root_.file);
+  }
+  if (status) {
+    table_ = std::move(next);
+    in_doubt_.reset();
+  } else if (is_settled_) {
+    reached("table_left_in_doubt");
+    in_doubt_ = std::move(next);
+  }
+  is_settled_ = status.has_value();
+  review(State::loaded);
+  co_return status;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,32 @@
+// A read within one MiB whose pages come from several versions, for the core and for workers.
+#pragma once
+
+#include <list>
+
+#include "base/task_group.h"
+#include "layout/versions.h"
+
+namespace atsfs {
+
+// Runs `read(block, offset, buffers)` for each run of pages that is in a block, all at once, and
+// fills in the rest with zeros.
+template <typename Read>
+Task<Status> read_scattered(Runtime& runtime, std::vector<PageSource> sources, uint64_t offset,
+                            Buffers into, Read read) {
+  const uint64_t start = round_down(offset, block_bytes), end = offset + total_bytes(into);
+  std::list<std::vector<iovec>> slices;
+  TaskGroup group(runtime);
+  for (const PageSource& source : sources) {
+    const uint64_t from = std::max(offset, start + source.pages.first * page_bytes);
+    const uint64_t to = std::min(end, start + source.pages.end * page_bytes);
+    const Buffers part = slices.emplace_back(slice(into, from - offset, to - from));
+    if (source.kind == PageSource::Kind::block) {
+      group.spawn(read(source.block, from, part));
+    } else {
+      fill_with_zeros(part);
+    }
+  }
+  co_return co_await group.join();
+}
+
+}  // namespace atsfs

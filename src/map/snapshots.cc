@@ -1,0 +1,155 @@
+#include "map/snapshots.h"
+
+#include "base/hooks.h"
+
+namespace atsfs {
+namespace {
+
+// A new epoch may add a version to any MiB, and a guest's write must always find a plane for that.
+constexpr uint8_t most_planes_for_a_new_epoch = max_planes - 10;
+
+Epochs& epochs_of(Content& file) { return file.map()->epochs(); }
+
+// Returns with the table loaded, and the same on the disk.
+Task<Result<Semaphore::Permit>> take_turn_at(Content& file) {
+  for (;;) {
+    CO_TRY(co_await file.map()->settle_table());
+    Semaphore::Permit turn = co_await epochs_of(file).take_turn();
+    if (epochs_of(file).is_settled()) co_return turn;
+  }
+}
+
+Result<SnapshotRow> find_snapshot(Content& file, const std::string& name) {
+  if (const SnapshotRow* row = epochs_of(file).table().find(name)) return *row;
+  return fail(Code::not_found, "there is no snapshot '{}'", name);
+}
+
+Status check_room_for_an_epoch(Content& file) {
+  if (file.root().planes >= most_planes_for_a_new_epoch && file.root().collection_due) {
+    return fail(Code::not_ready, "deleted snapshots of this file have yet to be freed; try later");
+  }
+  if (epochs_of(file).current() < last_epoch) return ok();
+  return fail(Code::too_large, "this file has had too many snapshots; copy it to a new file");
+}
+
+Status check_may_take(Content& file, const std::string& name) {
+  if (std::max(file.root().size, file.size()) > max_versioned_bytes ||
+      file.root().mapped_end > wide_end) {
+    return fail(too_large_for_snapshots());
+  }
+  SnapshotTable next = epochs_of(file).table();
+  if (next.find(name)) return fail(Code::exists, "there is a snapshot '{}' already", name);
+  next.snapshots.push_back({.name = name});
+  if (!next.fits(1)) return fail(Code::too_large, "this file has too many snapshots; delete one");
+  return check_room_for_an_epoch(file);
+}
+
+Task<Status> prepare_for_a_cut(Content& file) {
+  CO_TRY(co_await file.scrub_when_there_is_space());
+  co_return co_await file.map()->add_table();
+}
+
+// It waits for the requests from before the cut even if it then fails, since they may still be
+// writing to versions that would otherwise count as private.
+Task<Status> seal(Content& file, SnapshotRow row) {
+  if (guard("seal_waits_for_older_writes")) co_await file.outwait_earlier_requests();
+  Status status = co_await file.publish();
+  SnapshotTable next = epochs_of(file).table();
+  next.snapshots.push_back(std::move(row));
+  if (status) status = co_await epochs_of(file).write(std::move(next));
+  if (!status) file.map()->amend_root().collection_due = true;
+  epochs_of(file).end_cut();
+  co_return status;
+}
+
+// With the file's turn.
+Task<Status> remove_row(Content& file, const std::string& name) {
+  CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name));
+  file.map()->amend_root().collection_due = true;
+  CO_TRY(co_await file.publish());
+  SnapshotTable next = epochs_of(file).table();
+  const auto place = std::ranges::find(next.snapshots, row);
+  if (row.state == SnapshotState::plain) {
+    next.snapshots.erase(place);
+  } else {
+    place->state = SnapshotState::closing;
+    place->name.clear();
+  }
+  drop_dead_branches(next);
+  co_return co_await epochs_of(file).write(std::move(next));
+}
+
+}  // namespace
+
+Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request) {
+  CO_TRY(check_snapshot_name(name));
+  // Two groups that overlap take their turns in one order.
+  std::ranges::sort(files, {}, [](const Content* file) { return file->root().file; });
+  files.erase(std::ranges::unique(files).begin(), files.end());
+  if (files.empty()) co_return ok();
+  std::vector<Semaphore::Permit> turns;
+  for (Content* file : files) {
+    CO_ASSIGN(Semaphore::Permit turn, co_await take_turn_at(*file));
+    turns.push_back(std::move(turn));
+    CO_TRY(check_may_take(*file, name));
+  }
+  Runtime& runtime = files[0]->runtime();
+  TaskGroup group(runtime);
+  for (Content* file : files) group.spawn(prepare_for_a_cut(*file));
+  CO_TRY(co_await group.join());
+
+  // There is no wait from here until every file is cut. Workers run on, but once a file is cut,
+  // each write to it needs the core.
+  for (Content* file : files) CO_TRY(check_may_take(*file, name));
+  std::vector<SnapshotRow> rows;
+  rows.reserve(files.size());
+  for (Content* file : files) {
+    rows.push_back({.epoch = epochs_of(*file).cut(),
+                    .size = file->size(),
+                    .time = rows.empty() ? runtime.wall_time() : rows[0].time,
+                    .identity = {runtime.random()},
+                    .request = request,
+                    .members = uint16_t(files.size()),
+                    .name = name});
+  }
+  for (size_t index = 0; index < files.size(); ++index)
+    group.spawn(seal(*files[index], rows[index]));
+  const Status sealed = co_await group.join();
+  for (Content* file : files) {
+    if (sealed) break;
+    Epochs& epochs = epochs_of(*file);
+    group.spawn(epochs.is_settled() ? remove_row(*file, name) : epochs.write(epochs.table()));
+  }
+  (void)co_await group.join();
+  co_return sealed;
+}
+
+Task<Status> remove_snapshot(Content& file, std::string name) {
+  CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
+  co_return co_await remove_row(file, name);
+}
+
+Task<Status> roll_back(Content& file, std::string name) {
+  CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
+  CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name));
+  CO_TRY(check_room_for_an_epoch(file));
+  SnapshotTable next = epochs_of(file).table();
+  next.epoch = epochs_of(file).current() + 1;
+  next.branches.push_back({next.epoch, row.epoch});
+  drop_dead_branches(next);
+  if (!next.fits()) co_return fail(Code::too_large, "this file has too many snapshots; delete one");
+
+  // After a crash the next writer trims whatever lies beyond the size. So the file grows before the
+  // table is written, and shrinks afterwards.
+  if (row.size > file.size() && guard("rollback_grows_first"))
+    CO_TRY(co_await file.truncate(row.size));
+  file.map()->amend_root().collection_due = true;
+  CO_TRY(co_await file.publish());
+  const Status written = co_await epochs_of(file).write(std::move(next));
+  if (!written) (void)co_await epochs_of(file).write(epochs_of(file).table());
+  CO_TRY(written);
+  // Even at the same size, this clears what an append left beyond the snapshot's end at its cut.
+  co_return co_await file.truncate(row.size);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,181 @@
+#include "map/versioned_io.h"
+
+#include "base/hooks.h"
+#include "map/content.h"
+#include "map/scattered_read.h"
+
+namespace atsfs {
+
+Error pool_is_dry() { return {Code::interrupted, "no free block is at hand; try again"}; }
+
+VersionedIo::VersionedIo(ImageContext& context, JournalledMap& map, BlockIo& io, Discards& discards)
+    : context_(context),
+      map_(map),
+      epochs_(map.epochs()),
+      io_(io),
+      discards_(discards),
+      reservation_ended_(context.session.runtime()) {}
+
+Task<Status> VersionedIo::read(Epoch viewer, uint64_t offset, Buffers into) {
+  const LogicalBlock logical = block_at(offset);
+  if (!map_.is_loaded(logical)) CO_TRY(co_await map_.fetch(logical));
+  const PageRun pages = PageRun::around(offset, total_bytes(into));
+  auto sources = resolve(map_.loaded_versions(logical), Sight::of(epochs_.table(), viewer), pages);
+  auto read = [this](Block block, uint64_t at, Buffers part) { return io_.read(block, at, part); };
+  co_return co_await read_scattered(context_.session.runtime(), std::move(sources), offset, into,
+                                    read);
+}
+
+Task<Result<LogicalBlock>> VersionedIo::seek(Epoch viewer, LogicalBlock first, LogicalBlock end,
+                                             bool for_data) {
+  CO_TRY(co_await map_.load_index());
+  const Sight sight = Sight::of(epochs_.table(), viewer);
+  for (LogicalBlock logical = first;; ++logical) {
+    if (for_data) logical = map_.skip_holes(logical);
+    if (logical >= end) co_return std::max(first, end);
+    if (logical.value % leaf_entries == 0) co_await context_.session.runtime().yield();
+    if (!map_.is_loaded(logical)) CO_TRY(co_await map_.load(logical));
+    if (sees_a_block(map_.loaded_versions(logical), sight) == for_data) co_return logical;
+  }
+}
+
+bool VersionedIo::may_have_data(LogicalBlock logical) {
+  return sees_a_block(map_.loaded_versions(logical), epochs_.images_sight());
+}
+
+bool VersionedIo::has_data(LogicalBlock logical, PageRun pages) {
+  const auto sources = resolve(map_.loaded_versions(logical), epochs_.images_sight(), pages);
+  return std::ranges::count(sources, PageSource::Kind::block, &PageSource::kind) > 0;
+}
+
+std::optional<Version> VersionedIo::private_version(LogicalBlock logical) {
+  const Versions versions = map_.loaded_versions(logical);
+  const Version* newest = newest_seen(versions, epochs_.images_sight());
+  return newest && epochs_.is_private(newest->epoch) ? std::optional(*newest) : std::nullopt;
+}
+
+Result<bool> VersionedIo::add_private_block(LogicalBlock logical) {
+  if (const std::optional<Version> zeros = private_version(logical)) {
+    ATSFS_ASSERT(zeros->entry.is_hole());
+    return map_.commit_with_a_ready_block(record_about(Change::map, logical, *zeros)).has_value();
+  }
+  ASSIGN(const std::optional<Plane> plane, map_.make_room_for_a_version(logical));
+  HeldRegion* region = plane ? context_.pool.source() : nullptr;
+  if (!plane || !region) return false;
+  // Over a hole the zeroed block can have every page at once, and a write takes one round trip. An
+  // older block with no pages is no hole: a write from before the cut may be about to give it some.
+  const bool is_a_hole = guard("pending_write_is_no_hole") ? !may_have_data(logical)
+                                                           : !has_data(logical, PageRun::whole());
+  const PageRun pages = is_a_hole ? PageRun::whole() : PageRun{};
+  map_.open(logical, {*plane, epochs_.current(), pages, region->first_ready()}, region);
+  context_.pool.note_taken();
+  return true;
+}
+
+bool VersionedIo::is_reserved(LogicalBlock logical, PageRun pages) const {
+  return std::ranges::any_of(reserved_, [&](const auto& each) {
+    return each.second.logical == logical && each.second.pages.overlaps(pages);
+  });
+}
+
+Reservation VersionedIo::reserve(LogicalBlock logical, PageRun pages,
+                                 std::optional<Version> target) {
+  if (!target) target = private_version(logical);
+  ATSFS_ASSERT(target && target->entry.is_live() && !is_reserved(logical, pages));
+  reserved_[++last_reservation_] = {logical, pages, *target};
+  return last_reservation_;
+}
+
+Task<Status> VersionedIo::finish(Reservation reservation, Status written) {
+  const auto [logical, pages, target] = reserved_.at(reservation);
+  Status status = guard("failed_write_has_no_record") ? written : ok();
+  if (status) status = co_await map_.prepare_step(logical, target.plane);
+  if (status) map_.own(logical, target, pages);
+  reserved_.erase(reservation);
+  reservation_ended_.notify_all();
+  CO_TRY(written);
+  if (status && guard("answer_follows_the_record")) status = co_await map_.written();
+  co_return status;
+}
+
+Task<Status> VersionedIo::read_to_merge(uint64_t offset, Bytes& into) {
+  constexpr int max_attempts = 4;
+  Bytes again(into.size());
+  const std::array both{as_iovec(into), as_iovec(again)};
+  for (int attempt = 0; attempt < max_attempts; ++attempt) {
+    TaskGroup reads(context_.session.runtime());
+    for (const iovec& one : both) reads.spawn(read(last_epoch, offset, {&one, 1}));
+    CO_TRY(co_await reads.join());
+    if (into == again || !guard("merged_bytes_are_read_twice")) co_return ok();
+  }
+  co_return fail(Code::io, "a page reads differently each time; check the array");
+}
+
+Task<Status> VersionedIo::write_first(uint64_t offset, Buffers from) {
+  const uint64_t end = offset + total_bytes(from);
+  const PageRun pages = PageRun::around(offset, end - offset);
+  const Reservation reservation = reserve(block_at(offset), pages);
+  const Version target = reserved_.at(reservation).target;
+  // A page that the version has already is patched in place, like that of any block.
+  Bytes head(target.mask.has(pages.first) ? 0 : offset % page_bytes);
+  Bytes tail(target.mask.has(pages.end - 1) ? 0 : round_up(end, page_bytes) - end);
+  std::vector<iovec> whole(from.begin(), from.end());
+  if (!head.empty()) whole.insert(whole.begin(), as_iovec(head));
+  if (!tail.empty()) whole.push_back(as_iovec(tail));
+  TaskGroup reads(context_.session.runtime());
+  if (!head.empty()) reads.spawn(read_to_merge(offset - head.size(), head));
+  if (!tail.empty()) reads.spawn(read_to_merge(end, tail));
+  Status status = co_await reads.join();
+  if (status) status = co_await io_.write(target.entry.block(), offset - head.size(), whole);
+  co_return co_await finish(reservation, status);
+}
+
+Status VersionedIo::cover_with_zeros(LogicalBlock logical, PageRun pages) {
+  if (const std::optional<Version> zeros = private_version(logical)) {
+    ATSFS_ASSERT(zeros->entry.is_hole());
+    map_.own(logical, *zeros, pages);
+    return ok();
+  }
+  ASSIGN(const std::optional<Plane> plane, map_.make_room_for_a_version(logical));
+  if (!plane) return fail(pool_is_dry());
+  map_.open(logical, {*plane, epochs_.current(), pages});
+  return ok();
+}
+
+Task<Status> VersionedIo::zero(LogicalBlock logical, PageRun pages) {
+  CO_TRY(co_await map_.prepare_step(logical));
+  if (!has_data(logical, pages)) co_return ok();
+  const std::optional<Version> target = private_version(logical);
+  if (!target || !target->entry.is_live()) co_return cover_with_zeros(logical, pages);
+  auto zeroing = io_.zero(target->entry.block(), pages.first * page_bytes, pages.end * page_bytes);
+  if (target->mask.has(pages)) co_return co_await zeroing;
+  const Reservation reservation = reserve(logical, pages);
+  const Status zeroed = co_await zeroing;
+  co_return co_await finish(reservation, zeroed);
+}
+
+Task<Status> VersionedIo::trim(LogicalBlock first, LogicalBlock end, bool& has_discarded) {
+  for (LogicalBlock logical = first; logical < std::min(end, wide_end);) {
+    if (!map_.can_step(logical)) CO_TRY(co_await map_.prepare_step(logical));
+    CO_TRY(context_.session.alive());
+    if (!may_have_data(logical)) {
+      ++logical;
+      continue;
+    }
+    const std::optional<Version> target = private_version(logical);
+    if (!target || !target->entry.is_live()) {
+      CO_TRY(cover_with_zeros(logical, PageRun::whole()));
+      continue;
+    }
+    has_discarded = true;
+    if (target->plane == Plane{}) {  // the last snapshot has gone since the caller looked
+      CO_TRY(co_await discards_.discard(logical, 1));
+    } else {
+      discards_.discard(logical, *target);
+    }
+  }
+  co_await context_.session.runtime().yield();  // guests share this thread
+  co_return ok();
+}
+
+}  // namespace atsfs
