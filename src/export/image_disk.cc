@@ -108,6 +108,8 @@ Task<> ImageDisk::restore() {
          "lost a file"});
   }
   if (!record_.is_connected()) co_return;
+  // The last daemon may have died before its release, which must enter this guest's ticket.
+  if (record_.state == released) (void)co_await open();
   if (!is_alive(record_.guest)) co_return co_await disconnect();
   // The last daemon knew only of its fence, and not what became of its writes.
   if (record_.state == interrupted && record_.history == volume->lineage().history &&
