@@ -58,7 +58,8 @@ Task<Status> take_up(Request request, Opening& opening) {
   if (guest.is_holding) {
     if (guard("seek_shows_a_source_running_on")) co_await tickets::go_on(*opening.handle);
   } else if (guest.has_held) {
-    co_return co_await take_back(request, opening);
+    const Status taken = co_await take_back(request, opening);
+    if (guard("old_source_is_refused_its_seek")) co_return taken;
   } else if (!guest.credential.names_a_hold()) {
     (void)co_await tickets::begin_hold(*opening.handle);
   }

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import json
+import fcntl
 import mmap
 import os
 import signal
@@ -207,7 +208,9 @@ def test_no_piece_of_an_append_overwrites_what_a_peer_appended(new_lab, without_
             with opened(peer.mount / name) as other:
                 os.pwrite(other, b"b" * 4 * MiB, MiB)
             if has_the_lease:  # and a read lets workers serve the descriptor
-                os.posix_fallocate(file, 0, 1)
+                fcntl.fcntl(file, fcntl.F_SETFL, 0)
+                os.pwrite(file, b"a", 0)
+                fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
                 os.pread(file, 1, 0)
             os.write(file, aligned)
         return (peer.mount / name).read_bytes() == b"a" * MiB + b"b" * 4 * MiB + b"c" * 4 * MiB

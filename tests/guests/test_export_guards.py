@@ -34,7 +34,7 @@ GUEST_TESTS = {
     "backing_file_is_locked_for_its_guest": "test_an_overlay_without_locks_keeps_writers_off",
     "old_source_is_refused_its_seek": "test_an_old_source_without_locks_is_neither and blockdev",
     "qemus_lock_is_vouched_for": "test_a_fenced_descriptor_cannot_take_qemus_lock_again",
-    "resume_checks_what_was_only_read": "test_a_guest_without_locks_is_not_resumed_over_a_write",
+    "resume_checks_what_was_only_read": "test_nor_is_a_tool_of_qemus_that_had_only_read",
     "guest_shows_a_ticket": "test_target_is_refused_once_the_source and running-drive and another",
     "older_link_is_not_published": "test_a_connection_from_before_its_source_went_on and off",
     "unexported_guest_is_remembered": "test_no_word_admits and unexported",

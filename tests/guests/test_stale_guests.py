@@ -727,6 +727,17 @@ def test_a_guest_without_locks_is_not_resumed_over_a_write_on_its_own_host(cast)
     assert qcow2_has(here, "B", 600 * MiB)
 
 
+def test_nor_is_a_tool_of_qemus_that_had_only_read(cast):
+    lab = cast.lab()
+    here, _ = images(lab)
+    tool = cast.holder(here, name="qemu-nbd").do("os.pread(f, 512, 0)")
+    fence(lab, lab.hosts[0])
+    cast.holder(here).do("os.pwrite(f, b'B', 0); os.close(f)")
+    lab.atsfs("resume", lab.hosts[0].mount, check=False)
+    tool.ask("os.pwrite(f, b'C', 0)")
+    assert peek(here) == b"B"
+
+
 def test_a_guest_that_has_only_read_is_resumed_if_nobody_wrote(cast):
     lab = cast.lab()
     here, there = images(lab)
