@@ -30,9 +30,10 @@ FILES = {
 }
 START = """
 ip link set lo up; ip link set eth0 up; ip address add 10.0.2.15/24 dev eth0
-mkdir -p /run/lock /other; touch /tmp/log /tmp/tools
+mkdir -p /run/lock /var/lib /other; touch /tmp/log /tmp/tools
 iscsid --foreground > /tmp/iscsid.log 2>&1 &
 """
+KERNEL_PATHS = "export ATSFS_TEST_KERNEL_PATHS=1\n"
 
 
 def node_of(url):
@@ -42,9 +43,10 @@ def node_of(url):
 
 class KernelHost:
     def __init__(self, directory, bin_directory=None, programs=(), modules=(), way="threads", cpus=1,
-                 memory_mib=768, adapters=()):
+                 memory_mib=768, adapters=(), uses_kernel_paths=True):
         """For each URL in `adapters` it gets a disk on an adapter of its own. As with Fibre Channel,
-        the kernel then has no network stack to run, and the data moves by DMA."""
+        the kernel then has no network stack to run, and the data moves by DMA.
+        With `uses_kernel_paths`, atsfs treats open-iscsi's disks as it would Fibre Channel's."""
         devices = ["-nic", "user,model=virtio-net-pci"]
         for index, url in enumerate(adapters):
             devices += ["-drive", f"file={url},if=none,format=raw,id=path{index},"
@@ -54,17 +56,20 @@ class KernelHost:
         modules = [*modules, "virtio_scsi"] if adapters else modules
         initramfs = build_initramfs(
             Path(directory) / "initramfs", modules=[*CHECKSUMS[way], *MODULES, *modules],
-            files=FILES, script=START, suite=SUITES[way],
+            files=FILES, script=START + KERNEL_PATHS * uses_kernel_paths, suite=SUITES[way],
             programs=[*PROGRAMS, *programs, program("atsfs", bin_directory)])
         self.guest = Guest(initramfs, devices, memory_mib=memory_mib,
                            cpus=cpus, suite=SUITES[way], wrapper=on_emulator_cores())
         self.run, self.attempt = self.guest.run, self.guest.attempt
         self.disks = ["sd" + "abcd"[index] for index in range(len(adapters))]
 
-    def log_in(self, url, in_map=True):
+    def log_in(self, url, in_map=True, settings=None):
         """Adds a disk, and returns its name: sda, then sdb."""
         before = self.kernels_disks()
-        self.run(f"{node_of(url)} -o new; until {node_of(url)} --login; do sleep 0.2; done")
+        self.run(f"{node_of(url)} -o new; true")
+        for name, value in (settings or {}).items():
+            self.run(f"{node_of(url)} -o update -n {name} -v {value}")
+        self.run(f"until {node_of(url)} --login; do sleep 0.2; done")
         wait_until(lambda: self.kernels_disks() - before, "the disk", 120)
         (disk,) = self.kernels_disks() - before
         self.run(f"until [ -e /dev/{disk} ]; do sleep 0.1; done")

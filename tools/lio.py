@@ -110,6 +110,11 @@ class Lio:
             raise
         self.url = url_through(self.port)
 
+    def admit(self, initiators: list[str]) -> None:
+        self.guest.run(f"group=/sys/kernel/config/target/iscsi/{TARGET}/tpgt_1")
+        for name in initiators:
+            self.guest.run("; ".join(ADMIT.format(name=name).strip().splitlines()))
+
     def limit_writes(self, bytes_per_second):
         """Makes writes linger inside the iblock backstore."""
         limits = dict.fromkeys(["bps", "bps_rd", "iops", "iops_rd", "iops_wr"], 0)

@@ -14,3 +14,5 @@ operator's tools.
 **Cost.** None.
 
 **Attacks.** None yet.
+
+**Since then.** On iSCSI this is gone, since atsfs [logs in by itself](../own-logins-for-maps.md).

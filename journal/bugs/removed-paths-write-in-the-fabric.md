@@ -26,3 +26,5 @@ only, if it guessed that ISID, which sysfs does not show, and a wrong guess woul
 **Cost.** None.
 
 **Attacks.** None yet.
+
+**Since then.** On iSCSI this is gone, since atsfs [logs in by itself](../own-logins-for-maps.md).

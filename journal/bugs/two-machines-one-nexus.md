@@ -29,3 +29,5 @@ after the takeover, and was not built.
 once `atsfs status` or `evict` had run on it. One new fault was found: after an interrupted `atsfs grow` on the device,
 its own machine was refused.
 [`status`](status-lets-a-twin-mount.md) and [`grow`](interrupted-command-blocks-the-mount.md) are mended, and so is `evict`.
+
+**Since then.** On iSCSI this is gone, since atsfs [logs in by itself](../own-logins-for-maps.md).

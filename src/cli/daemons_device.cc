@@ -1,10 +1,9 @@
 #include "cli/daemons_device.h"
 
 #include <set>
-#include <sstream>
 
 #include "daemon/lun_commands.h"
-#include "device/iscsi/address.h"
+#include "device/logins.h"
 #include "device/scsi/path.h"
 
 namespace atsfs::cli {
@@ -99,11 +98,9 @@ class DaemonsDevice final : public Device {
 
 Result<std::set<std::pair<uint64_t, int>>> places_of(const std::string& urls) {
   std::set<std::pair<uint64_t, int>> places;
-  std::istringstream text(urls);
-  for (std::string url; std::getline(text, url, ',');) {
-    ASSIGN(const IscsiLogin login, parse_iscsi_url(url));
-    places.emplace(portal_id(login), login.lun);
-  }
+  ASSIGN(const OpenOptions options, with_portals({.url = urls}));
+  ASSIGN(const std::vector<IscsiLogin> logins, plan_sessions(options, 0));
+  for (const IscsiLogin& login : logins) places.emplace(portal_id(login), login.lun);
   return places;
 }
 

@@ -119,7 +119,7 @@ Result<int> observe(const std::string& url, const ObserverWork& work) {
   };
   const ObserverWork registered = std::bind_front(register_and_run, std::cref(noted));
   const Result<int> result = loop.run(open_and_run(loop, options, registered));
-  if (has_begun || !is_kernel_device(url) || !failed_with(result, Code::invalid)) return result;
+  if (has_begun || !uses_kernel_paths(url) || !failed_with(result, Code::invalid)) return result;
   // The paths have a mounted host's key. That may be another machine's, and is the only sign of it.
   options.device.borrows_key = true;
   return loop.run(open_and_run(loop, options, registered));

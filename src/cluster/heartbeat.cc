@@ -6,6 +6,18 @@
 #include "cluster/slot_rules.h"
 
 namespace atsfs {
+namespace {
+
+// A path changes nothing before the slot names it, so by then the slot has its port too.
+void describe_paths(HostSession& session, SlotRecord& slot) {
+  slot.paths = session.device().propose_paths();
+  if (!session.has(Feature::initiator_names)) return;
+  const Initiator initiator = session.device().initiator();
+  slot.initiator = initiator.name;
+  slot.ports = initiator.ports;
+}
+
+}  // namespace
 
 SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallTime now) {
   return {.state = SlotState::live,
@@ -44,13 +56,13 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity, Incarnation kep
     CO_TRY(co_await slot_->load_and_update([&](SlotRecord& next) {
       if (kept) {
         if (next.number != kept.number || next.state != SlotState::live) return Decision::leave;
-        next.paths = session_.device().propose_paths();
+        describe_paths(session_, next);
         return Decision::write;
       }
       if (!may_join_in(next, identity.key)) return Decision::leave;
       next = next_life(next, identity, runtime.wall_time());
       next.known_features = session_.known_features();
-      next.paths = session_.device().propose_paths();
+      describe_paths(session_, next);
       return Decision::write;
     }));
     const SlotRecord& record = slot_->record();
@@ -193,7 +205,7 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
     next.beat_at = session_.runtime().wall_time();
     next.bulletin = in_flight_ = draft_;
     next.features_in_use = session_.features();
-    next.paths = session_.device().propose_paths();
+    describe_paths(session_, next);
     if (state == SlotState::left) {
       next.sweep_due = draft_.tidying;
       next.bulletin = {.used_at_tail = draft_.used, .used = draft_.used};

@@ -54,6 +54,7 @@ Task<Status> Membership::join(HostIdentity identity) {
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
       CO_TRY(co_await take_name());
+      co_await clear_former_owners();
       succession_.begin();
       CO_TRY(session_.alive());
       if (session_.fencing().keeps_a_reservation()) {
@@ -91,10 +92,15 @@ Task<Status> Membership::take_name() {
   ATSFS_ASSERT(session_.self().slot.value < session_.geometry().host_slots);
   CO_TRY(co_await registry_.refresh());
   const std::vector<Peer> at_first = registry_.peers();
+  // Two machines with one initiator name get this far only if they began to mount together.
+  auto has_our_initiator = [&](const Peer& peer) {
+    return peer.is_live() && has_our_initiator_name(peer.record) &&
+           peer.record.name != identity_.name;
+  };
   auto is_namesake = [&](const Peer& peer) {
     const bool has_or_asks_for_it =
         !peer.record.is_joining || guard("joiners_respect_each_others_name");
-    return peer.is_live() && peer.record.name == identity_.name &&
+    return peer.is_live() && (peer.record.name == identity_.name || has_our_initiator(peer)) &&
            peer.slot != session_.self().slot && has_or_asks_for_it;
   };
   // One that is silent may be dead or only stalled, and nothing but its takeover settles that.
@@ -107,7 +113,13 @@ Task<Status> Membership::take_name() {
   for (int ticks = 0; std::ranges::any_of(registry_.peers(), is_namesake); ++ticks) {
     if (std::ranges::any_of(registry_.peers(), has_the_better_claim) ||
         heartbeat_.healthy_time() > deadline) {
+      const bool is_about_initiator = std::ranges::any_of(registry_.peers(), has_our_initiator);
       CO_TRY(co_await leave([] { return true; }));  // its journal has not begun
+      if (is_about_initiator) {
+        co_return fail(Code::exists,
+                       "another machine has this volume mounted with the same initiator name; give "
+                       "each its own");
+      }
       co_return fail(Code::exists,
                      "another machine has this volume mounted as '{}'; choose a "
                      "different name with --host",
@@ -125,6 +137,27 @@ Task<Status> Membership::take_name() {
     CO_TRY(co_await heartbeat_.next_tick());
   }
   co_return co_await heartbeat_.take_name();
+}
+
+bool Membership::has_our_initiator_name(const SlotRecord& record) const {
+  return record.initiator != 0 && record.initiator == session_.device().initiator().name;
+}
+
+// This host has ended their sessions, or names their ports itself. So the next machine to get the
+// initiator name need not reach a port that only they had.
+Task<> Membership::clear_former_owners() {
+  auto is_former_owner = [&](const SlotRecord& record) {
+    return record.state == SlotState::recovered && has_our_initiator_name(record);
+  };
+  for (const Peer& peer : registry_.peers()) {
+    if (!is_former_owner(peer.record)) continue;
+    Claim<SlotRecord> slot(session_, session_.geometry().slot(peer.slot), Lane::metadata);
+    (void)co_await slot.load_and_update([&](SlotRecord& next) {
+      if (!is_former_owner(next)) return Decision::leave;
+      next.initiator = next.ports = 0;
+      return Decision::write;
+    });
+  }
 }
 
 Task<Status> Membership::recover_predecessors() {

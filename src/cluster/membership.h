@@ -30,6 +30,8 @@ class Membership {
  private:
   bool is_predecessor(const Peer& peer) const;
   Task<Status> take_name();
+  bool has_our_initiator_name(const SlotRecord& record) const;
+  Task<> clear_former_owners();
   Task<Status> recover_predecessors();
   Task<Status> wait_for_host_slot();
   Task<Status> free_a_rescue_slot();

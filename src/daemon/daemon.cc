@@ -29,13 +29,13 @@ size_t count_sessions(const OpenOptions& device) {
 // One session is left to the core, whose quiet guests would otherwise wait for a busy worker.
 size_t default_workers(const OpenOptions& device) {
   constexpr size_t most_on_a_kernel_device = 8;  // they need no sessions, but each may take 32 MiB
-  if (is_kernel_device(device.url)) return WorkerPool::default_count(most_on_a_kernel_device);
+  if (uses_kernel_paths(device.url)) return WorkerPool::default_count(most_on_a_kernel_device);
   return WorkerPool::default_count(std::max<size_t>(count_sessions(device) - 1, 1));
 }
 
 size_t count_workers(const DaemonOptions& options) {
   size_t by_default = default_workers(options.device);
-  if (is_kernel_device(options.device.url))
+  if (uses_kernel_paths(options.device.url))
     return std::min(options.workers.value_or(by_default), max_threads - 1);
   const size_t sessions = count_sessions(options.device);
   // Any of the paths may become the best, and a session stays with its thread.

@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "daemon/key_owners.h"
+#include "daemon/namesakes.h"
 
 namespace atsfs {
 namespace {
@@ -31,6 +32,8 @@ Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyK
   device_options_.machine_id = mount_options_.machine_id;
   if (role == KeyKind::host) {
     device_options_.device.key_owners = key_owners_for(mount_options_.host_name);
+    device_options_.find_namesakes =
+        std::bind_front(find_namesakes, &loop, mount_options_.host_name, mount_options_.machine_id);
   }
 }
 

@@ -93,6 +93,12 @@ struct PathState {
   bool is_gone = false;               // the kernel has removed it, and no other has come instead
 };
 
+// Who a host with a given iSCSI name is to the array. All zeros for any other.
+struct Initiator {
+  uint64_t name = 0;   // its name_id()
+  uint64_t ports = 0;  // the sum of the port_id()s at which it may have sent a change
+};
+
 using PathBits = uint16_t;  // a set of one host's paths, by the numbers of their keys
 constexpr PathBits path_bit(size_t index) { return PathBits(1 << index); }
 
@@ -125,6 +131,7 @@ class Device {
 
   virtual const DeviceInfo& info() const = 0;
   virtual std::vector<PathState> paths() const = 0;
+  virtual Initiator initiator() const { return {}; }
   // It comes into use as one that had been down would. It need not be connected.
   virtual Status add_path(std::unique_ptr<Path> path) = 0;
   virtual Task<Status> refresh_info() = 0;  // after the LUN was enlarged

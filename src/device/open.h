@@ -3,20 +3,44 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/event_loop.h"
 #include "device/device.h"
+#include "device/iscsi/address.h"
 #include "device/open_paths.h"
 #include "device/scsi/path.h"
 
 namespace atsfs {
 
+inline constexpr size_t default_sessions = 4;
+
+// Another host, or an earlier boot of this one, that has or may have had our initiator name.
+struct Namesake {
+  std::string host;
+  Key key;
+  bool is_mounted = false;  // so the name is not free
+  uint64_t ports = 0;       // see Initiator; 0 if the volume does not say
+  PathBits paths = 0;
+};
+
+// What the array has said of a name, for whoever looks for its Namesakes.
+struct NameInUse {
+  uint64_t name = 0;  // its name_id()
+  bool is_reserved = false;
+  std::set<Key> hosts_keys;  // all of them
+  std::optional<std::set<Key>>
+      under_name;  // those that were registered under it, if the array tells
+};
+
 struct OpenOptions {
   // iscsi://[USER@]HOST[:PORT]/TARGET/LUN, or several of them with commas: one for each path.
-  // Or a SCSI disk or multipath map under /dev, whose path identities are the machine's own.
+  // Or a SCSI disk or multipath map under /dev. If its paths are open-iscsi's, we log in to their
+  // portals with their names and secrets. Any others are used as they are.
   std::string url;
+  std::vector<IscsiLogin> portals;  // those of open-iscsi, which with_portals() fills in
   // A host's path identity follows from host_name, machine_id and the portal, so opening it again
   // ends every command of its predecessor. An observer (format, status, check, qualify) gets an
   // identity that no other running program has.
@@ -35,6 +59,8 @@ struct OpenOptions {
   bool is_daemon_down = false;      // and the next must not have to wait for its name
   // For a command that only reads, while others on this machine have the names that it could use.
   std::function<Result<std::unique_ptr<Device>>(const std::string& mountpoint)> ask_daemon;
+  // A daemon's. It reads the volume through an observer's Device, which has no key yet.
+  std::function<Task<Result<std::vector<Namesake>>>(Device&, NameInUse)> find_namesakes;
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.
@@ -49,10 +75,18 @@ struct OpenOptions {
 // Whether `text` names a LUN, and not a mount point.
 bool is_device_url(std::string_view text);
 bool is_kernel_device(std::string_view text);
-size_t count_paths(std::string_view url);  // of iSCSI
+bool uses_kernel_paths(const std::string& url);  // and so opens no session of its own
+size_t count_paths(const std::string& url);      // of iSCSI
 
-// Whether the URLs parse and the secret can be read. The array is not asked.
-Status check_login_settings(const OpenOptions& options);
+// For a kernel device whose paths are open-iscsi's, the same options with its `portals` and their
+// initiator name. Any others come back as they are.
+Result<OpenOptions> with_portals(OpenOptions options);
+// An array's refusal of those portals' logins, with the names that it must admit.
+Error explain_refusal(const OpenOptions& options, Error error);
+
+// It changes with the URLs, the initiator name and the secret. It fails unless the URLs parse and
+// the secret can be read. The array is not asked.
+Result<uint64_t> digest_of_login(const OpenOptions& options);
 
 // Fails within seconds if no path can log in. Once open, a Device waits out any outage.
 Task<Result<std::unique_ptr<Device>>> open_device(EventLoop& loop, OpenOptions options);
@@ -67,6 +101,9 @@ Result<std::unique_ptr<Path>> make_further_path(EventLoop& loop, const OpenOptio
 // daemon with these options, and needs no reservation.
 Task<Result<std::string>> identify_lun(EventLoop& loop, OpenOptions options);
 std::string identity_of_lun(const Device& device);  // the same, of iSCSI
+
+// What identity_of_lun() would give, on any kind of path. It disturbs nothing either.
+Task<Result<std::string>> ask_identity(EventLoop& loop, OpenOptions options);
 
 // The same iSCSI paths, not yet connected, for tools that send their own commands. They hold no
 // lock, so they must not register on a LUN that has a volume's keys.

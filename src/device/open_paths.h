@@ -27,9 +27,14 @@ struct DeviceOptions {
   Duration failover_after = 4s;
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
+  // It removes no key of another, and so can take its own away without ending the reservation.
+  bool leaves_no_key = false;
   // The array gives one registration to several of a host's paths. See paths/shared_keys.h.
   bool shared_registrations = false;
   std::optional<KeyOwners> key_owners;  // a daemon's
+  // These two are set for a host with a given iSCSI name.
+  std::function<Initiator()> initiator;
+  std::function<void(Key)> on_registering;
 };
 
 // Where paths turn up after a Device has been opened. That asks once a second.

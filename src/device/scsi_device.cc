@@ -81,6 +81,7 @@ Task<Status> ScsiDevice::refresh_info() {
 }
 
 Task<Status> ScsiDevice::register_key(Key key) {
+  if (options_.on_registering) options_.on_registering(key);
   co_return options_.borrows_key ? ok() : co_await join_lun(paths_, key);
 }
 

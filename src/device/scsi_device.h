@@ -24,6 +24,9 @@ class ScsiDevice final : public Device {
 
   const DeviceInfo& info() const override { return lun_.info(); }
   std::vector<PathState> paths() const override { return paths_.states(); }
+  Initiator initiator() const override {
+    return options_.initiator ? options_.initiator() : Initiator{};
+  }
   Status add_path(std::unique_ptr<Path> path) override {
     return paths_.add(std::move(path), Link::Trial::pending);
   }
@@ -39,7 +42,10 @@ class ScsiDevice final : public Device {
                                        const SectorBytes& desired, Lane lane) override;
 
   Task<Status> register_key(Key key) override;
-  Task<Status> unregister_key() override { return leave_lun(runtime_, paths_); }
+  Task<Status> unregister_key() override {
+    return options_.leaves_no_key ? paths_.registration().unregister_key()
+                                  : leave_lun(runtime_, paths_);
+  }
   Task<Result<std::vector<Key>>> registered_keys() override;
   Task<Result<bool>> is_reserved() override { return is_lun_reserved(paths_); }
   Task<Status> reserve() override { return reserve_lun(paths_); }

@@ -22,6 +22,8 @@ std::string name_of(Feature feature) {
       return "tickets";
     case Feature::snapshots:
       return "snapshots";
+    case Feature::initiator_names:
+      return "initiator_names";
     case Feature::settings_note:
       return "settings_note";
     case Feature::filled_journals:

@@ -16,10 +16,11 @@ namespace atsfs {
 // now, and on in every volume.
 enum class Feature : uint8_t {
   handoffs = 5,  // a lease can be asked for by a named successor, and says who has last shared it
-  stale_guests = 8,    // leases, slots and events say enough to refuse a guest whose memory is old
-  tickets = 9,         // a lease says which guests' memory is current
-  snapshots = 10,      // a MiB of a file may have several versions
-  settings_note = 12,  // every program keeps the note of the settings, which dates the copy too
+  stale_guests = 8,  // leases, slots and events say enough to refuse a guest whose memory is old
+  tickets = 9,       // a lease says which guests' memory is current
+  snapshots = 10,    // a MiB of a file may have several versions
+  initiator_names = 11,  // a slot says which iSCSI name its host was given, and at which ports
+  settings_note = 12,    // every program keeps the note of the settings, which dates the copy too
   filled_journals = 13,  // a slot says how far its journal has a page in every place
   for_tests = 31,        // adds nothing, and only a build with test hooks can know it
 };
@@ -31,7 +32,8 @@ struct Features {
   static constexpr Features of_the_format() { return {0b11111}; }
   static constexpr Features released() {
     return of_the_format() | of(Feature::handoffs) | of(Feature::stale_guests) |
-           of(Feature::tickets) | of(Feature::settings_note) | of(Feature::filled_journals);
+           of(Feature::tickets) | of(Feature::initiator_names) | of(Feature::settings_note) |
+           of(Feature::filled_journals);
   }
   // A build with test hooks plays a newer version if ATSFS_PLAYS_NEWER is in its environment.
   static Features of_this_program();

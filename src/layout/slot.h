@@ -83,6 +83,8 @@ struct SlotRecord {
   Features features_in_use;          // those that it has heard to be on
   bool is_joining = false;           // the name is only asked for: another live slot may have it
   std::array<uint8_t, 5> padding{};  // only versions before Feature::tickets use it
+  // With Feature::initiator_names, the two fields of an Initiator (device/device.h).
+  uint64_t initiator = 0, ports = 0;
 
   static void fields(auto& codec, auto& self) {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
@@ -91,6 +93,7 @@ struct SlotRecord {
     codec(self.is_joining, self.paths, self.cost_a_host, self.bulletin.overdue_beats);
     codec(self.bulletin.handed_off, self.padding);
     codec(self.bulletin.filled_end);
+    codec(self.initiator, self.ports);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&
@@ -105,15 +108,20 @@ struct SlotRecord {
 inline constexpr uint64_t any_slot_table = 64 * KiB / sector_bytes;
 inline constexpr uint64_t most_slots = max_host_slots + rescue_slots;
 
+// An empty slot, if the sector holds none.
+inline SlotRecord slot_in(std::span<const uint8_t> sector) {
+  SlotRecord slot;
+  const auto envelope = open_envelope(sector);
+  if (envelope && envelope->magic == SlotRecord::magic)
+    Decoder{sector.subspan(envelope_bytes)}(slot);
+  return slot;
+}
+
 // The slots that these sectors show as mounted. It needs no superblock.
 inline std::vector<SlotRecord> mounted_slots(std::span<const uint8_t> table) {
   std::vector<SlotRecord> slots;
   for (uint64_t index = 0; index < most_slots; ++index) {
-    const auto bytes = table.subspan(index * sector_bytes, sector_bytes);
-    const auto envelope = open_envelope(bytes);
-    if (!envelope || envelope->magic != SlotRecord::magic) continue;
-    SlotRecord slot;
-    Decoder{bytes.subspan(envelope_bytes)}(slot);
+    const SlotRecord slot = slot_in(table.subspan(index * sector_bytes, sector_bytes));
     if (!slot.is_reusable()) slots.push_back(slot);
   }
   return slots;

@@ -443,7 +443,7 @@ def test_nor_does_a_command_that_writes(mounted, tmp_path):
     assert not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", "second", refused)
 
 
-@known_issue("a clone with the same host name too looks like a reboot")
+@known_issue("on the kernel's own paths, a clone with the same host name too looks like a reboot")
 def test_nor_does_one_that_has_that_hosts_name(mounted, tmp_path):
     expect(not mounts_beside_its_frozen_twin(*mounted(), tmp_path / "second", NAME),
            "its key admits the other machine's writes")

@@ -58,7 +58,7 @@ def cluster(tmp_path):
     """Three hosts that LIO admits by name. The first reaches it through a relay, and only that
     one's extra sessions are admitted too."""
     names = [f"{SITE}:h{number}" for number in range(3)]
-    admitted = [*names, f"{names[1]}:observer", *(f"{names[0]}:path{n}" for n in (2, 3, 4))]
+    admitted = [*names, *(f"{name}:observer" for name in names), *(f"{names[0]}:path{n}" for n in (2, 3, 4))]
     with contextlib.ExitStack() as cleanup:
         lio = cleanup.enter_context(Lio(tmp_path / "lio", initiators=admitted))
         relay = cleanup.enter_context(contextlib.closing(Relay(lio.port)))

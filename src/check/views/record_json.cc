@@ -112,7 +112,8 @@ struct Render {
             FIELD(reason),          FIELD(sweep_due), FIELD(name),
             FIELD(bulletin),        FIELD(version),   FIELD(known_features),
             FIELD(features_in_use), FIELD(mute),      FIELD(is_joining),
-            FIELD(padding),         FIELD(paths),     FIELD(cost_a_host)};
+            FIELD(padding),         FIELD(paths),     FIELD(cost_a_host),
+            FIELD(initiator),       FIELD(ports)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),

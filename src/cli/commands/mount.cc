@@ -43,7 +43,7 @@ struct Options {
                      .fills_its_journal = true,
                      .version = version_and_commit()};
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
-  size_t sessions = 4;
+  size_t sessions = default_sessions;
   std::optional<size_t> workers;
   bool eager_workers = false;
   Duration wait_for_lun{};

@@ -34,10 +34,8 @@ struct Options {
 };
 
 // Identities take the URLs in turn, so that a preemption has to cross the array's controllers.
-Result<std::unique_ptr<Path>> make_path(EventLoop& loop, const std::string& url, uint64_t run_id,
+Result<std::unique_ptr<Path>> make_path(EventLoop& loop, OpenOptions options, uint64_t run_id,
                                         uint32_t identity) {
-  OpenOptions options = login_options();
-  options.url = url;
   options.role = KeyKind::host;
   options.host_name = "qualify";
   options.machine_id = run_id + identity;
@@ -73,7 +71,11 @@ Result<qualify::PathMaker> kernel_path_maker(EventLoop& loop, const std::string&
   };
 }
 
-uint32_t count_urls(const std::string& url) { return 1 + uint32_t(std::ranges::count(url, ',')); }
+Result<OpenOptions> login_to(const std::string& url) {
+  OpenOptions options = login_options();
+  options.url = url;
+  return with_portals(options);
+}
 
 Result<Report> run_checks(const std::string& url, qualify::Options options) {
   EventLoop loop;
@@ -86,13 +88,15 @@ Result<Report> run_checks(const std::string& url, qualify::Options options) {
     signals.clear();
     say(stderr, "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
   });
-  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
-  options.urls = count_urls(url);
-  if (is_kernel_device(url)) {
+  ASSIGN(const OpenOptions login, login_to(url));
+  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), login, loop.random());
+  options.urls = uint32_t(count_paths(url));
+  if (is_kernel_device(url) && login.portals.empty()) {
     ASSIGN(maker, kernel_path_maker(loop, url, options));
   }
   Result<Report> report = loop.run(qualify::qualify(loop, maker, options));
   if (interrupted) return fail(Code::not_ready, "interrupted");
+  if (!report) return fail(explain_refusal(login, report.error()));
   return report;
 }
 
@@ -238,10 +242,11 @@ const Command command("qualify", "Test whether a LUN can keep data safe", define
 }  // namespace
 
 Status require_one_lun(const std::string& url) {
-  if (is_kernel_device(url) || count_urls(url) == 1) return ok();
+  if (uses_kernel_paths(url) || count_paths(url) == 1) return ok();
   EventLoop loop;
-  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), url, loop.random());
-  return loop.run(qualify::require_one_lun(loop, maker, {.urls = count_urls(url)}));
+  ASSIGN(const OpenOptions login, login_to(url));
+  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), login, loop.random());
+  return loop.run(qualify::require_one_lun(loop, maker, {.urls = uint32_t(count_paths(url))}));
 }
 
 Status qualify_for_format(const std::string& url, FormatOptions& format) {

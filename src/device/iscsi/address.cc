@@ -45,6 +45,17 @@ uint64_t portal_id(const IscsiLogin& login) {
   return XXH3_64bits(place.data(), place.size()) | 1;
 }
 
+uint64_t port_id(std::string_view target, std::string_view group) {
+  return name_id(
+      fmt::format("{},{}", target, std::strtoul(std::string(group).c_str(), nullptr, 10)));
+}
+
+uint64_t name_id(std::string_view name) {
+  std::string folded(name);
+  for (char& letter : folded) letter = char(std::tolower(uint8_t(letter)));
+  return XXH3_64bits(folded.data(), folded.size()) | 1;
+}
+
 HostAndPort split_portal(std::string_view portal) {
   portal = portal.substr(0, portal.find(','));
   const size_t colon = portal.rfind(':');

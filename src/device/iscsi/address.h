@@ -26,12 +26,17 @@ struct IscsiLogin {
   size_t seat = 0;
   bool may_write = true;
   std::string chap_user, chap_secret;
+  std::string target_user, target_secret;  // what the target must prove in turn, if anything
+  std::string interface;                   // the network device to send through, if not any
 };
 
 // Fills in the portal, target, LUN and CHAP user. It may wait for a name server.
 Result<IscsiLogin> parse_iscsi_url(const std::string& url);
 
 uint64_t portal_id(const IscsiLogin& login);  // of its address and target; never 0
+// Of one port of the array, by whatever address it is reached. `group` is as the target gives it.
+uint64_t port_id(std::string_view target, std::string_view group);
+uint64_t name_id(std::string_view name);  // of an iSCSI name, whose case does not count; never 0
 
 struct HostAndPort {
   std::string host, port;

@@ -90,6 +90,11 @@ void Connection::connect(const tcp::endpoint& endpoint) {
   if (number < 0) return end(std::strerror(errno));
   tune(number);
   socket_.emplace(core_.loop->context(), endpoint.protocol(), number);
+  const std::string& interface = login_.interface;
+  if (!interface.empty() &&
+      setsockopt(number, SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size()) != 0) {
+    return end(fmt::format("{}: {}", interface, std::strerror(errno)));
+  }
   auto connected = [this](std::error_code error) { error ? end(error.message()) : begin_login(); };
   socket_->async_connect(endpoint, on(core_, connected));
 }

@@ -4,6 +4,9 @@
 #include <nettle/base16.h>
 #include <nettle/base64.h>
 #include <nettle/md5.h>
+#include <sys/random.h>
+
+#include "base/assert.h"
 
 #include <algorithm>
 
@@ -65,6 +68,21 @@ Status settle_choice(const Keys& answers, std::string_view key, std::string_view
   if (value != on && value != off) return unusable(key, value);
   choice = value == on;
   return ok();
+}
+
+std::string as_binary(std::span<const uint8_t> bytes) {
+  return fmt::format("0x{:02x}", fmt::join(bytes, ""));
+}
+
+Bytes proof_of(uint8_t identifier, std::string_view secret, const Bytes& challenge) {
+  std::string input = char(identifier) + std::string(secret);
+  input.append(challenge.begin(), challenge.end());
+  Bytes proof(MD5_DIGEST_SIZE);
+  md5_ctx hash;
+  md5_init(&hash);
+  md5_update(&hash, input.size(), reinterpret_cast<const uint8_t*>(input.data()));
+  md5_digest(&hash, proof.size(), proof.data());
+  return proof;
 }
 
 }  // namespace
@@ -151,15 +169,23 @@ Result<Keys> answer_challenge(const Keys& challenge, std::string_view user,
       value.empty()) {
     return fail(Code::unsupported, "the target did not send a CHAP challenge for MD5");
   }
-  std::string input = char(*identifier) + std::string(secret);
-  input.append(value.begin(), value.end());
-  Bytes proof(MD5_DIGEST_SIZE);
-  md5_ctx hash;
-  md5_init(&hash);
-  md5_update(&hash, input.size(), reinterpret_cast<const uint8_t*>(input.data()));
-  md5_digest(&hash, proof.size(), proof.data());
   return Keys{{"CHAP_N", std::string(user)},
-              {"CHAP_R", fmt::format("0x{:02x}", fmt::join(proof, ""))}};
+              {"CHAP_R", as_binary(proof_of(uint8_t(*identifier), secret, value))}};
+}
+
+Keys make_challenge() {
+  Bytes random(1 + MD5_DIGEST_SIZE);
+  ATSFS_ASSERT(getrandom(random.data(), random.size(), 0) == std::ssize(random));
+  return {{"CHAP_I", std::to_string(random[0])},
+          {"CHAP_C", as_binary(std::span(random).subspan(1))}};
+}
+
+bool answers_challenge(const Keys& answer, const Keys& challenge, std::string_view user,
+                       std::string_view secret) {
+  const std::optional<uint32_t> identifier = parse_number(value_of(challenge, "CHAP_I"));
+  return identifier && (user.empty() || value_of(answer, "CHAP_N") == user) &&
+         parse_binary(value_of(answer, "CHAP_R")) ==
+             proof_of(uint8_t(*identifier), secret, parse_binary(value_of(challenge, "CHAP_C")));
 }
 
 }  // namespace atsfs::iscsi

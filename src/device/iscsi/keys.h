@@ -34,6 +34,10 @@ Result<Terms> settle_terms(const Keys& answers);
 // The values of CHAP_N and CHAP_R that answer a target's challenge.
 Result<Keys> answer_challenge(const Keys& challenge, std::string_view user,
                               std::string_view secret);
+// The values of CHAP_I and CHAP_C that ask a target to prove itself, and whether it has.
+Keys make_challenge();
+bool answers_challenge(const Keys& answer, const Keys& challenge, std::string_view user,
+                       std::string_view secret);
 inline constexpr std::string_view chap_with_md5 = "5";
 
 }  // namespace atsfs::iscsi

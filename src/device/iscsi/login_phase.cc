@@ -79,6 +79,10 @@ Result<std::optional<LoginOutcome>> LoginPhase::receive(const Pdu& pdu) {
 
   const bool transits = header.flags() & transit_flag;
   if (transits && (header.flags() & 3) == full_feature_stage) {
+    if (!login_.target_secret.empty() &&
+        !answers_challenge(answers_, challenge_, login_.target_user, login_.target_secret)) {
+      return fail(Code::denied, "the target has not proved that it knows its CHAP secret");
+    }
     ASSIGN(Terms terms, settle_terms(answers_));
     return Admission{terms, header, std::string(value_of(answers_, "TargetPortalGroupTag"))};
   }
@@ -103,7 +107,10 @@ Result<Keys> LoginPhase::authenticate(const Keys& received) {
   }
   if (step_ == Step::awaiting_challenge && received.contains("CHAP_C")) {
     step_ = Step::proved;
-    return answer_challenge(answers_, login_.chap_user, login_.chap_secret);
+    ASSIGN(Keys proof, answer_challenge(answers_, login_.chap_user, login_.chap_secret));
+    if (!login_.target_secret.empty()) challenge_ = make_challenge();
+    proof.insert(challenge_.begin(), challenge_.end());
+    return proof;
   }
   if (method == "None") step_ = Step::proved;
   if (!method.empty() && method != "None") return fail(Code::denied, "authentication failed");

@@ -45,7 +45,8 @@ class LoginPhase {
   Step step_ = Step::choosing_method;
   uint32_t responses_ = 0, expected_status_number_ = 0;
   Bytes partial_text_;
-  Keys answers_;  // all that the target has said
+  Keys challenge_;  // ours, with mutual CHAP
+  Keys answers_;    // all that the target has said
 };
 
 }  // namespace atsfs::iscsi

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <climits>
 #include <cstring>
+#include <fstream>
 #include <map>
 #include <set>
 
@@ -31,6 +32,8 @@ FileDescriptor open_under(const std::string& top, const std::string& path) {
 uint32_t number_of(const std::string& group) {
   return group.empty() ? 0 : uint32_t(std::strtoul(group.c_str(), nullptr, 10)) + 1;
 }
+
+std::string text(std::span<const char> kept) { return {kept.begin(), std::ranges::find(kept, 0)}; }
 
 // With the names that lead to it.
 int sync_bindings(const std::string& path) {
@@ -62,6 +65,7 @@ Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const 
       pwrite(file, mountpoint.data(), mountpoint.size(), 0) != std::ssize(mountpoint)) {
     return fail_with_errno(Code::io, "cannot write {}", path);
   }
+  lock->owner_path_ = path + ".owner";
   lock->path_ = path_of("/var/lib", name, lun);
   lock->file_ = open_under("/var/lib", lock->path_);
   // A local disk that has gone read-only must not fail a restart, which binds nothing new.
@@ -136,9 +140,6 @@ bool NameLock::has_dealt_every_bound_portal() const {
 }
 
 std::vector<IscsiLogin> NameLock::misplaced(const std::vector<IscsiLogin>& sessions) const {
-  auto text = [](const Text& kept) {
-    return std::string(kept.begin(), std::ranges::find(kept, 0));
-  };
   std::vector<IscsiLogin> logins;
   for (size_t seat = 0; seat < std::min(sessions.size(), max_seats); ++seat) {
     const Binding& binding = bindings_[seat];
@@ -183,6 +184,31 @@ Task<Status> NameLock::bind(EventLoop& loop, const IscsiLogin& login, const std:
 void NameLock::unbind(size_t seat) {
   is_durable_[seat] = false;
   (void)save(seat, {});  // to stay bound is safe
+}
+
+bool NameLock::has_ever_bound() const { return lseek(file_.number(), 0, SEEK_END) > 0; }
+
+uint64_t NameLock::bound_ports() const {
+  std::set<uint64_t> ports;
+  uint64_t sum = 0;
+  for (const Binding& binding : bindings_) {
+    const uint64_t port =
+        port_id(text(binding.target), std::to_string(std::max(binding.group, 1U) - 1));
+    if (binding.portal != 0 && ports.insert(port).second) sum += port;
+  }
+  return sum;
+}
+
+NameLock::Owner NameLock::last_owner() const {
+  Owner owner;
+  std::ifstream file(owner_path_);
+  std::getline(file, owner.other_host) >> owner.key;
+  return owner;
+}
+
+// If it is lost, the next mount only has to look at the volume.
+void NameLock::note_owner(const Owner& owner) {
+  std::ofstream(owner_path_) << owner.other_host << '\n' << owner.key << '\n';
 }
 
 Status NameLock::save(size_t seat, const Binding& binding) {

@@ -48,6 +48,16 @@ class NameLock {
   std::optional<uint64_t> bound_session_id(size_t seat) const;
   Task<Status> bind(EventLoop& loop, const IscsiLogin& login, const std::string& group);
   void unbind(size_t seat);
+  bool has_ever_bound() const;   // whether this machine has had the name before
+  uint64_t bound_ports() const;  // see Initiator::ports
+
+  // The key of the host that last had the name, as far as this machine has seen since it booted.
+  struct Owner {
+    uint64_t key = 0;
+    std::string other_host;  // empty if it was this machine
+  };
+  Owner last_owner() const;
+  void note_owner(const Owner& owner);
 
  private:
   static constexpr size_t max_seats = 64;
@@ -64,7 +74,7 @@ class NameLock {
 
   Status save(size_t seat, const Binding& binding);
 
-  std::string path_;
+  std::string path_, owner_path_;
   FileDescriptor lock_;  // which holds the mountpoint
   FileDescriptor file_;  // the bindings
   std::array<Binding, max_seats> bindings_{};

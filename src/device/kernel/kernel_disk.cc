@@ -12,18 +12,12 @@
 #include "base/file_descriptor.h"
 #include "base/units.h"
 #include "device/kernel/multipath_config.h"
+#include "device/kernel/sysfs.h"
 
 namespace atsfs {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::string first_line(const fs::path& file) {
-  std::string line;
-  std::ifstream stream(file);
-  std::getline(stream, line);
-  return line;
-}
 
 uint64_t number_in(const fs::path& file, uint64_t otherwise) {
   uint64_t number = std::strtoull(first_line(file).c_str(), nullptr, 10);
@@ -37,11 +31,6 @@ std::set<std::string> names_in(const fs::path& directory) {
     names.insert(entry.path().filename());
   }
   return names;
-}
-
-bool is_there(const fs::path& path) {
-  std::error_code ignored;
-  return fs::exists(path, ignored);
 }
 
 fs::path resolved(const fs::path& link) {
@@ -83,7 +72,8 @@ std::string lio_access_of(const KernelDisk& disk, const fs::path& root) {
 Status check_told_apart(const std::vector<KernelDisk>& disks) {
   std::set<std::string> seen;
   for (const KernelDisk& disk : disks) {
-    if (disk.lio_access.empty() || seen.insert(disk.lio_access).second) continue;
+    if (disk.needs_own_login || disk.lio_access.empty() || seen.insert(disk.lio_access).second)
+      continue;
     return fail(Code::unsupported,
                 "Linux LIO cannot fence {} apart from another path with the same initiator name "
                 "and portal group; give each path its own (iface.initiatorname)",
@@ -128,6 +118,10 @@ Result<KernelDisk> disk_at(const std::string& address, const fs::path& root) {
   std::string parent = target.parent_path().filename();
   if (constexpr std::string_view session = "session"; parent.starts_with(session)) {
     disk.nexus = parent;
+    // The variable lets tests run the code for Fibre Channel and SAS over iSCSI, which is all that
+    // they have. It gains nothing else, and is off because the kernel's iSCSI sessions can lose
+    // data. Set it only in tests. See journal/own-logins-for-maps.md.
+    disk.needs_own_login = !std::getenv("ATSFS_TEST_KERNEL_PATHS");
     disk.local_port_file =
         root / fmt::format("sys/class/iscsi_connection/connection{}:0/local_port",
                            parent.substr(session.size()));

@@ -25,6 +25,7 @@ struct KernelDisk {
   std::string wwid;                       // of the LUN; empty if it has none
   // What Linux LIO admits by, if it is one: sessions with the same cannot be fenced apart.
   std::string lio_access;
+  bool needs_own_login = false;  // see iscsi_portals.h
   uint64_t max_transfer_bytes = 0;
   uint32_t max_requests = 0;     // that the kernel holds for it at once, sent or not
   uint32_t timeout_seconds = 0;  // after which the kernel aborts a command

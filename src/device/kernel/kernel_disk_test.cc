@@ -9,6 +9,7 @@
 
 #include "base/hooks.h"
 #include "device/kernel/blocking_calls.h"
+#include "device/kernel/iscsi_portals.h"
 #include "device/kernel/multipath_config.h"
 #include "device/kernel/notice_watch.h"
 #include "device/kernel/pass_through.h"
@@ -104,9 +105,33 @@ TEST_F(KernelDiskTest, AMapOfPartitionsIsRefused) {
 
 TEST_F(KernelDiskTest, PathsThatLioTakesForOneAreRefused) {
   for (int host : {2, 3}) put(device(host) / "vendor", "LIO-ORG ");
+  EXPECT_EQ(refusal_under(""), "");  // our own sessions have names of their own
+  setenv("ATSFS_TEST_KERNEL_PATHS", "1", true);
   EXPECT_THAT(refusal_under(""), HasSubstr("give each path its own"));
   put("sys/class/iscsi_session/session3/initiatorname", "iqn.second");
   EXPECT_EQ(refusal_under(""), "");
+  unsetenv("ATSFS_TEST_KERNEL_PATHS");
+}
+
+TEST_F(KernelDiskTest, AnIscsiDiskTellsHowToLogInToItsPortal) {
+  auto disks = disks_behind("254:0", root_).value();
+  EXPECT_TRUE(failed_with(portals_of(disks, root_), Code::not_ready));
+  put("sys/class/iscsi_session/session3/initiatorname", "iqn.host");
+  put("sys/class/iscsi_session/session3/password", "(null)");
+  put("sys/class/iscsi_connection/connection3:0/persistent_address", "fd00::1");
+  put("sys/class/iscsi_connection/connection3:0/persistent_port", "3261");
+  put("sys/class/iscsi_host/host3/netdev", "eth7");
+  put("sys/class/net/eth7/mtu", "9000");
+  const IscsiLogin login = portals_of(disks, root_).value().at(0);
+  EXPECT_EQ(login.portal, "[fd00::1]:3261");
+  EXPECT_EQ(login.initiator, "iqn.host");
+  EXPECT_EQ(login.chap_secret, "");
+  EXPECT_EQ(login.interface, "eth7");
+
+  disks[0].needs_own_login = false;  // as on Fibre Channel
+  EXPECT_THAT(refusal(portals_of(disks, root_)), HasSubstr("one kind of path"));
+  disks.pop_back();
+  EXPECT_TRUE(portals_of(disks, root_).value().empty());
 }
 
 TEST_F(KernelDiskTest, OnlyAKeyForThisLunIsRefused) {

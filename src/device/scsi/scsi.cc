@@ -176,6 +176,7 @@ OwnedCommand read_control_mode() {
 
 // Room for 8,190 keys: twice what 256 hosts with 16 paths each can register.
 OwnedCommand read_keys(uint16_t room) { return asking_for(start(reservation_in_10, 0), room); }
+OwnedCommand read_full_status() { return asking_for(start(reservation_in_10, 3), 0xFFF8); }
 OwnedCommand read_reservation() { return asking_for(start(reservation_in_10, 1), 24); }
 OwnedCommand report_reservation_capabilities() {
   return asking_for(start(reservation_in_10, 2), 8);

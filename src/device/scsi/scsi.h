@@ -63,6 +63,7 @@ OwnedCommand report_port_groups();
 // Some targets hang if they are offered much more room than libmultipath offers.
 inline constexpr uint16_t first_room_for_keys = 8 * KiB;
 OwnedCommand read_keys(uint16_t room = first_room_for_keys);
+OwnedCommand read_full_status();  // each key, with the initiator that registered it
 OwnedCommand read_reservation();
 OwnedCommand report_reservation_capabilities();
 // A reservation is always of our type.

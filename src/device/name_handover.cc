@@ -1,0 +1,207 @@
+#include "device/name_handover.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/hooks.h"
+#include "device/paths/path_keys.h"
+#include "device/scsi/lun_traits.h"
+#include "device/scsi/sessions.h"
+
+namespace atsfs {
+namespace {
+
+bool is_hosts_key(uint64_t key) { return is_kind({key}, KeyKind::host) && !is_leavers_key(key); }
+
+std::string without_seat(const std::string& name) {
+  constexpr std::string_view seat = ":path";
+  const std::string stem = name.substr(0, name.find_last_not_of("0123456789") + 1);
+  return stem.ends_with(seat) ? stem.substr(0, stem.size() - seat.size()) : name;
+}
+
+// A session with no key may ask all of this.
+Task<Status> ask_about_name(EventLoop* loop, const OpenOptions* options, Key last, NameInUse* use,
+                            Path& path) {
+  NameInUse found{name_id(options->initiator_name)};
+  const Result<std::vector<uint64_t>> keys = co_await read_keys_on(*loop, path);
+  if (!failed_with(keys, Code::unsupported)) CO_TRY(keys);
+  for (const uint64_t key : keys.value_or(std::vector<uint64_t>())) {
+    if (is_hosts_key(key)) found.hosts_keys.insert(owner_of(key));
+  }
+  if (keys && !found.hosts_keys.contains(last)) {
+    const auto reservation = scsi::read_reservation();
+    Reply reply = co_await execute_patiently(*loop, path, reservation);
+    CO_TRY(scsi::to_status(reply, "read the reservation"));
+    CO_ASSIGN(found.is_reserved, scsi::parse_is_reserved(reservation.received(reply)));
+    const auto status = scsi::read_full_status();
+    reply = co_await execute_patiently(*loop, path, status);
+    if (!scsi::is_rejected(reply)) {
+      CO_TRY(scsi::to_status(reply, "read the registrations"));
+      found.under_name = keys_under_name(status.received(reply), options->initiator_name);
+    }
+  }
+  *use = std::move(found);
+  co_return ok();
+}
+
+Task<Result<NameInUse>> use_of_name(EventLoop& loop, const OpenOptions& options, Key last) {
+  NameInUse use;
+  CO_TRY(co_await ask_any_path(loop, options,
+                               std::bind_front(ask_about_name, &loop, &options, last, &use)));
+  co_return use;
+}
+
+Task<Status> note_naming(Naming* naming, Path& path) {
+  *naming = path.naming();
+  co_return ok();
+}
+
+// A name that the array does not admit has no session there.
+Task<Status> log_in_once(IscsiPath& path, bool must_succeed, std::optional<uint64_t>& port) {
+  const Status status = co_await path.connect();
+  if (status) port = port_id(path.login().target, path.login().portal_group.value_or(""));
+  path.disconnect();
+  co_return must_succeed && !failed_with(status, Code::denied) ? status : ok();
+}
+
+// Logs in under each of the host's names at each portal, since `owner` may have had its URLs in
+// another order. Each path does so twice: with the ISID that an older version made of the owner's
+// host name, and then with the port's. Returns the ports at which nothing of the owner is left.
+Task<Result<std::set<uint64_t>>> end_sessions_of(EventLoop& loop, OpenOptions options,
+                                                 Namesake owner) {
+  options.host_name = owner.host;
+  Identity identity = identity_of(loop, options);
+  identity.goes_by_port = guard("isid_follows_the_name");
+  CO_ASSIGN(const std::vector<IscsiLogin> portals, plan_sessions(options, 0));
+  const size_t owners_seats = std::bit_width(owner.paths);
+  std::set<uint64_t> ports;
+  for (const IscsiLogin& portal : portals) {
+    std::vector<std::unique_ptr<IscsiPath>> paths(
+        std::max({options.sessions, portals.size(), owners_seats}));
+    std::optional<uint64_t> port;
+    TaskGroup logins(loop);
+    for (size_t seat = 0; seat < paths.size(); ++seat) {
+      paths[seat] = make_path(loop, options, identity, portal, seat);
+      logins.spawn(log_in_once(*paths[seat], seat < owners_seats, port));
+    }
+    const Status status = co_await logins.join();
+    if (status && port) ports.insert(*port);
+  }
+  co_return ports;
+}
+
+bool is_sum_of_some(uint64_t sum, const std::set<uint64_t>& ports) {
+  std::vector<uint64_t> sums{0};
+  for (const uint64_t port : ports) {
+    for (size_t index = sums.size(); index-- > 0;) sums.push_back(sums[index] + port);
+  }
+  return std::ranges::count(sums, sum) > 0;
+}
+
+// Only a session with a key can read a reserved LUN, and an observer's admits no host's writes.
+Task<Result<std::unique_ptr<Device>>> open_to_look(EventLoop& loop, const OpenOptions& host,
+                                                   const NameInUse& use) {
+  OpenOptions options{.url = host.url,
+                      .portals = host.portals,
+                      .role = use.is_reserved ? KeyKind::observer : KeyKind::host,
+                      .initiator_name = host.initiator_name,
+                      .chap_secret_file = host.chap_secret_file,
+                      .read_only = true,
+                      .device = {.shared_registrations = host.device.shared_registrations}};
+  if (use.is_reserved) {
+    Naming naming = Naming::own;
+    CO_TRY(co_await ask_any_path(loop, options, std::bind_front(note_naming, &naming)));
+    if (naming != Naming::borrowed) co_return co_await open_device(loop, options);
+    // The observer has the host's name. While that has a key, the observer finds out whether the
+    // array tells the two apart. Otherwise it cannot, but then a login harms nobody.
+    const bool has_no_key = use.under_name && use.under_name->empty();
+    if (has_no_key) CO_TRY(co_await end_sessions_of(loop, host, {host.host_name}));
+  }
+  options.device.leaves_no_key = true;  // one under the host's name could shut the host out
+  CO_ASSIGN(Paths paths, make_sessions(loop, options, {loop.random(), use.is_reserved}, 0));
+  co_return co_await open_paths(loop, std::move(paths), options.device);
+}
+
+std::unexpected<Error> name_is_taken(const OpenOptions& options, const std::string& host) {
+  return fail(Code::exists,
+              "host {0} has this volume mounted with the initiator name {1}, and two machines with "
+              "one name cannot fence each other. Give each its own {2}. If {0} is dead, wait for "
+              "its takeover, or run 'atsfs evict'",
+              host, options.initiator_name,
+              options.portals.empty() ? "--initiator-name" : "in /etc/iscsi/initiatorname.iscsi");
+}
+
+}  // namespace
+
+std::optional<std::set<Key>> keys_under_name(std::span<const uint8_t> full_status,
+                                             const std::string& name) {
+  constexpr size_t heading_bytes = 8, descriptor_bytes = 24, name_offset = 4;
+  if (full_status.size() < heading_bytes) return std::nullopt;
+  const uint64_t length = scsi::get_number(full_status, 4, 4);
+  if (length > full_status.size() - heading_bytes) return std::nullopt;
+  std::set<Key> keys;
+  for (auto rest = full_status.subspan(heading_bytes, length); !rest.empty();) {
+    if (rest.size() < descriptor_bytes) return std::nullopt;
+    const uint64_t key = scsi::get_number(rest, 0, 8), id_bytes = scsi::get_number(rest, 20, 4);
+    if (id_bytes < name_offset || id_bytes > rest.size() - descriptor_bytes) return std::nullopt;
+    // An iSCSI TransportID is NAME, or NAME,i,0xISID, and then zeros.
+    const auto id = rest.subspan(descriptor_bytes + name_offset, id_bytes - name_offset);
+    const std::string its_name(id.begin(), std::ranges::find_if(id, [](uint8_t byte) {
+                                 return byte == 0 || byte == ',';
+                               }));
+    const bool is_ours = name_id(without_seat(its_name)) == name_id(name);
+    if (is_ours && is_hosts_key(key)) keys.insert(owner_of(key));
+    rest = rest.subspan(descriptor_bytes + id_bytes);
+  }
+  return keys;
+}
+
+Task<Result<bool>> may_be_anothers_name(EventLoop& loop, const OpenOptions& options,
+                                        const NameLock& lock) {
+  const NameLock::Owner last = lock.last_owner();
+  CO_ASSIGN(const NameInUse use, co_await use_of_name(loop, options, Key{last.key}));
+  if (use.hosts_keys.contains(Key{last.key})) co_return !last.other_host.empty();
+  co_return use.under_name && !use.under_name->empty();
+}
+
+Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLock& lock) {
+  if (!options.find_namesakes || !guard("joiner_looks_for_namesakes")) co_return ok();
+  const NameLock::Owner last = lock.last_owner();
+  CO_ASSIGN(const NameInUse use, co_await use_of_name(loop, options, Key{last.key}));
+  // Nobody takes the name from a host that has a key. So a restart need not look at the volume, and
+  // nor need a machine that has been refused and tries again.
+  if (use.hosts_keys.contains(Key{last.key})) {
+    if (last.other_host.empty()) co_return ok();
+    co_return name_is_taken(options, last.other_host);
+  }
+
+  CO_ASSIGN(const std::unique_ptr<Device> device, co_await open_to_look(loop, options, use));
+  Result<std::vector<Namesake>> found = co_await options.find_namesakes(*device, use);
+  co_await device->close();
+  CO_ASSIGN(std::vector<Namesake> owners, std::move(found));
+  for (const Namesake& owner : owners) {
+    if (!owner.is_mounted) continue;
+    lock.note_owner({owner.key.value, owner.host});
+    co_return name_is_taken(options, owner.host);
+  }
+  if (!use.is_reserved) co_return ok();  // so no key of ours could let anything in
+
+  // This machine's own sessions are the business of its bindings.
+  if (lock.has_ever_bound()) {
+    std::erase_if(owners, [&](const Namesake& owner) { return owner.host == options.host_name; });
+  } else if (owners.empty()) {
+    owners.push_back({options.host_name});  // an owner's slot may have been reused
+  }
+  for (const Namesake& owner : owners) {
+    CO_ASSIGN(const std::set<uint64_t> ports, co_await end_sessions_of(loop, options, owner));
+    if (ports.size() <= max_paths && is_sum_of_some(owner.ports, ports)) continue;
+    co_return fail(Code::not_ready,
+                   "host {} had the initiator name {}, and may still have writes on their way to a "
+                   "portal that this machine does not reach. Give this one all of that host's "
+                   "paths, or a name of its own",
+                   owner.host, options.initiator_name);
+  }
+  co_return ok();
+}
+
+}  // namespace atsfs
