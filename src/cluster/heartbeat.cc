@@ -34,10 +34,12 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
           .is_joining = true};
 }
 
-Heartbeat::Heartbeat(HostSession& session, Registry& registry, std::function<void()> on_rewritten)
+Heartbeat::Heartbeat(HostSession& session, Registry& registry, std::function<void()> on_rewritten,
+                     std::function<void()> on_gone_back)
     : session_(session),
       registry_(registry),
       on_rewritten_(std::move(on_rewritten)),
+      on_gone_back_(std::move(on_gone_back)),
       wake_(session.runtime()),
       beaten_(session.runtime()),
       ticked_(session.runtime()) {}
@@ -149,6 +151,8 @@ Task<> Heartbeat::run() {
     due = (skips_missed_beats ? now : due) + interval;
     ticked_.notify_all();
   }
+  const Status alive = session_.alive();
+  if (!alive && alive.error().message.contains(lun_has_gone_back)) on_gone_back_();
   beating_ = false;
   beaten_.notify_all();
 }
@@ -181,7 +185,18 @@ void Heartbeat::note_durable() {
     const auto slot = decode<SlotRecord>(bytes, geometry, sector);
     return slot && slot->stamp.version < version;
   };
-  session_.device().set_rollback_mark({sector, std::move(has_gone_back)});
+  auto keeps_claims = [number = session_.self().number](const SectorBytes& bytes) {
+    const SlotRecord slot = slot_in(bytes);
+    return slot.number == number && slot.state == SlotState::live;
+  };
+  // A guest may write anything into its disk, and so also what looks like a record.
+  auto version_of = [geometry = session_.geometry()](Sector at, const SectorBytes& bytes) {
+    const bool is_data = at.value * sector_bytes >= geometry.first_data_block.value * block_bytes;
+    const auto envelope = is_data ? std::nullopt : open_envelope(bytes);
+    const bool is_record = envelope && envelope->volume_id == geometry.volume_id;
+    return is_record ? std::optional(envelope->stamp.version) : std::nullopt;
+  };
+  session_.device().set_rollback_mark({sector, std::move(has_gone_back), keeps_claims, version_of});
 }
 
 Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {

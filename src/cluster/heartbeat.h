@@ -22,7 +22,9 @@ SlotRecord next_life(const SlotRecord& last, const HostIdentity& identity, WallT
 class Heartbeat {
  public:
   // `on_rewritten` is called when a change of ours is durable, and in the registry.
-  Heartbeat(HostSession& session, Registry& registry, std::function<void()> on_rewritten);
+  // `on_gone_back` is called if the beats end because the LUN was rolled back.
+  Heartbeat(HostSession& session, Registry& registry, std::function<void()> on_rewritten,
+            std::function<void()> on_gone_back);
 
   // Takes the first free slot in joining_order(), and starts beating. False if there is none.
   // If this host has `kept` a slot for itself, it takes only that.
@@ -56,7 +58,7 @@ class Heartbeat {
 
   HostSession& session_;
   Registry& registry_;
-  std::function<void()> on_rewritten_;
+  std::function<void()> on_rewritten_, on_gone_back_;
   std::unique_ptr<Claim<SlotRecord>> slot_;
   Bulletin draft_, in_flight_;
   bool inherited_sweep_ = false, wanted_ = false, leaving_ = false, beating_ = false;

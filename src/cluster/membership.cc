@@ -20,7 +20,9 @@ Membership::Membership(HostSession& session, LastingMemory* memory, Replay repla
     : session_(session),
       registry_(session),
       succession_(session, registry_, memory),
-      heartbeat_(session, registry_, [this] { succession_.note_own_slot(); }),
+      heartbeat_(
+          session, registry_, [this] { succession_.note_own_slot(); },
+          [this] { succession_.note_gone_back(); }),
       takeovers_(session, registry_, heartbeat_, succession_, std::move(replay),
                  std::move(inherited_files)) {}
 

@@ -126,6 +126,14 @@ void Succession::note_own_slot() {
   store(next);
 }
 
+// No slot has that version, so the next life finds the LUN older than this one left it.
+void Succession::note_gone_back() {
+  if (!names_self()) return;
+  RestartRecord next = record_;
+  next.version = UINT64_MAX;
+  store(next);
+}
+
 Task<> Succession::note_clean_exit() {
   if (!memory_ || !names_self()) co_return;
   const EventRecord farewell{.victim = session_.self(),

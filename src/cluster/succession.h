@@ -25,7 +25,8 @@ class Succession {
   void inherit(Incarnation victim);
   // In a host slot, before its first write. What has not been inherited by now is given up.
   void begin();
-  void note_own_slot();  // after each change to it
+  void note_own_slot();   // after each change to it
+  void note_gone_back();  // the LUN has lost changes of this life, which its slot may not show
   // Every write has ended, and the slot is about to be left.
   Task<> note_clean_exit();
 

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -107,10 +108,19 @@ enum class Preemption {
   key_missing,  // someone else removed it from a path that was used, so commands may be running
 };
 
+class Path;
+
 // A sector that only moves on. A clone of the LUN has its identity and its keys, but not that.
 struct RollbackMark {
   Sector sector;
   std::function<bool(const SectorBytes&)> has_gone_back;
+
+  // With these two, the changes since that sector's last are looked for too: see recent_changes.h.
+  // Whether it says that nobody has this host's claims yet.
+  std::function<bool(const SectorBytes&)> keeps_claims;
+  // The version of the record that these bytes are at that sector, if they are one.
+  std::function<std::optional<uint64_t>(Sector, const SectorBytes&)> version_of;
+  std::function<Task<Result<bool>>(Path&)> lacks_a_change;  // the Device sets this
 };
 inline constexpr std::string_view lun_has_gone_back =
     "the LUN has gone back in time: it is a clone, or was rolled back";
@@ -118,8 +128,6 @@ inline constexpr std::string_view lun_has_gone_back =
 inline Error recalled() { return {Code::recalled, "the array did not answer one of its commands"}; }
 
 inline bool was_recalled(const Status& status) { return failed_with(status, Code::recalled); }
-
-class Path;
 
 // A reset disturbs every host, so this is asked just before one is sent, after any wait for
 // another. If it says no, the call fails. It may use the device. An empty one says yes.

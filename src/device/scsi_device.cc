@@ -43,6 +43,8 @@ ScsiDevice::ScsiDevice(Runtime& runtime, Sessions sessions, DeviceOptions option
       tasks_(runtime) {
   while (worker_budgets_.size() < paths_.workers()) {
     worker_budgets_.emplace_back(runtime, Load{72, 16 * MiB});
+    const ThreadId worker{decltype(ThreadId::value)(worker_budgets_.size())};
+    channels_.emplace_back(paths_.channel(worker), recent_, worker);
   }
 }
 
@@ -58,6 +60,14 @@ Task<Status> ScsiDevice::open() {
   tasks_.spawn(watch_for_a_cache());
   if (workers() > 0) tasks_.spawn(keep_lending());
   co_return ok();
+}
+
+void ScsiDevice::set_rollback_mark(RollbackMark rollback_mark) {
+  recent_.set_mark(rollback_mark);
+  if (rollback_mark.version_of && guard("new_session_looks_for_recent_changes")) {
+    rollback_mark.lacks_a_change = std::bind_front(&RecentChanges::is_one_missing, &recent_);
+  }
+  lun_.set_rollback_mark(std::move(rollback_mark));
 }
 
 void ScsiDevice::abandon(std::string reason) {
@@ -180,7 +190,9 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Route route) {
 
 Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Route route) {
   const Extent extent{first, total_bytes(from) / sector_bytes};
+  RecentChanges::Change change(recent_, the_core, extent);
   CO_ASSIGN(Reply reply, co_await run_durably(scsi::write(first, from), route, extent, from));
+  if (reply.outcome == Outcome::good) change.note_written(from);
   if (is_too_long(reply, from)) co_return co_await write(first, from, route);
   co_return scsi::to_status(reply, "write to the LUN");
 }
@@ -210,6 +222,7 @@ Task<Status> ScsiDevice::zero_once(Extent extent, Lane lane) {
     piece = as_iovec(std::span(zeros).first(extent.sectors * sector_bytes));
     command = scsi::write(extent.first, {&piece, 1});
   }
+  const RecentChanges::Change change(recent_, the_core, extent);
   CO_ASSIGN(Reply reply, co_await run_durably(command, lane, extent, {}));
   if (scsi::is_unsupported(reply) && lun_.lower_after_zeroing(means, extent.sectors)) {
     reached("write_same_rejected");
@@ -221,6 +234,8 @@ Task<Status> ScsiDevice::zero_once(Extent extent, Lane lane) {
 // It promises no content, so there is nothing to look for after a disturbance.
 Task<Status> ScsiDevice::unmap(std::span<const Extent> extents, Lane lane) {
   for (const std::vector<Extent>& list : plan_unmapping(extents, lun_.traits())) {
+    std::list<RecentChanges::Change> changes;
+    for (const Extent extent : list) changes.emplace_back(recent_, the_core, extent);
     CO_ASSIGN(Reply reply, co_await run(scsi::unmap(list), lane));
     CO_TRY(scsi::to_status(reply, "give space back to the array"));
     CO_TRY(co_await flush_a_change(lane));
@@ -238,6 +253,11 @@ Task<Result<uint64_t>> ScsiDevice::count_unmapped(Sector first) {
 
 Task<Result<bool>> ScsiDevice::compare_and_write(Sector sector, const SectorBytes& expected,
                                                  const SectorBytes& desired, Lane lane) {
+  return recent_.watch_swap(sector, expected, desired, swap(sector, expected, desired, lane));
+}
+
+Task<Result<bool>> ScsiDevice::swap(Sector sector, const SectorBytes& expected,
+                                    const SectorBytes& desired, Lane lane) {
   const auto command = scsi::compare_and_write(sector, expected, desired, false);
   const iovec content = as_iovec(desired);
   CO_ASSIGN(Reply reply, co_await run_durably(command, lane, {sector, 1}, {&content, 1}));

@@ -13,6 +13,7 @@
 #include "base/budget.h"
 #include "device/paths/path_set.h"
 #include "device/paths/reservations.h"
+#include "device/recent_changes.h"
 #include "device/zeroing.h"
 
 namespace atsfs {
@@ -66,13 +67,11 @@ class ScsiDevice final : public Device {
   void forget_slot() override { paths_.announcement().forget_slot(); }
 
   void set_grace(Duration grace) override { paths_.set_grace(grace); }
-  void set_rollback_mark(RollbackMark rollback_mark) override {
-    lun_.set_rollback_mark(std::move(rollback_mark));
-  }
+  void set_rollback_mark(RollbackMark rollback_mark) override;
   void recall(Duration age) override { paths_.recall(age); }
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
-  Channel& channel(ThreadId worker) override { return paths_.channel(worker); }
+  Channel& channel(ThreadId worker) override { return channels_.at(worker.value - 1); }
   bool has_session(ThreadId worker) override { return paths_.has_session(worker); }
   void abandon(std::string reason) override;
   Task<> close() override;
@@ -88,6 +87,8 @@ class ScsiDevice final : public Device {
   Task<Status> read_once(Sector first, Buffers into, Route route);
   Task<Status> write_once(Sector first, Buffers from, Route route);
   Task<Status> zero_once(Extent extent, Lane lane);
+  Task<Result<bool>> swap(Sector sector, const SectorBytes& expected, const SectorBytes& desired,
+                          Lane lane);
   Task<Result<Reply>> run(const Command& command, Route route);
   Budget& budget_of(Route route);
   void size_budgets();
@@ -107,6 +108,8 @@ class ScsiDevice final : public Device {
   std::deque<Budget> worker_budgets_;
   KnownLun lun_;
   PathSet paths_;
+  RecentChanges recent_{runtime_, paths_.workers()};
+  std::deque<NotingChannel> channels_;
 
   const DeviceOptions options_;
   Signal abandoned_{runtime_};

@@ -242,9 +242,11 @@ Task<Status> LinkKeeper::check_rollback_mark(Link& link) {
   if (scsi::remedy_for(reply) != scsi::Remedy::none)
     co_return scsi::to_status(reply, "use the LUN");
   // One bad sector must not keep every path down.
-  if (reply.outcome == Outcome::good && rollback_mark->has_gone_back(bytes)) {
-    co_return links_.end_or_fail_trial(link, lun_has_gone_back);
+  bool has_gone_back = reply.outcome == Outcome::good && rollback_mark->has_gone_back(bytes);
+  if (!has_gone_back && rollback_mark->lacks_a_change) {
+    CO_ASSIGN(has_gone_back, co_await rollback_mark->lacks_a_change(link.path()));
   }
+  if (has_gone_back) co_return links_.end_or_fail_trial(link, lun_has_gone_back);
   co_return links_.check_not_ended();
 }
 

@@ -1,0 +1,172 @@
+#include "device/recent_changes.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/hooks.h"
+#include "device/scsi/lun_traits.h"
+#include "device/scsi/scsi.h"
+
+namespace atsfs {
+namespace {
+
+constexpr uint64_t most_hashed_sectors = 8;
+constexpr size_t most_writes_read = 4, most_claims_read = 2;
+// On a thread that has many writes in flight, since the hash is most of what a witness costs.
+constexpr uint64_t writes_for_each_witness = 8;
+// A sector whose read never ends must not keep every path down for good.
+constexpr uint32_t most_failed_looks = 4;
+
+uint64_t hash_of(std::span<const uint8_t> bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+bool overlap(Extent one, Extent other) {
+  return one.first < other.first + other.sectors && other.first < one.first + one.sectors;
+}
+
+// False if the array cannot read those sectors, which shows nothing either way.
+Task<Result<bool>> try_to_read(Runtime& runtime, Path& path, Sector first,
+                               std::span<uint8_t> bytes) {
+  const iovec into = as_iovec(bytes);
+  const Reply reply = co_await execute_patiently(runtime, path, scsi::read(first, {&into, 1}));
+  if (scsi::remedy_for(reply) != scsi::Remedy::none) CO_TRY(scsi::to_status(reply, "use the LUN"));
+  co_return reply.outcome == Outcome::good&& reply.missing_bytes == 0;
+}
+
+}  // namespace
+
+RecentChanges::Change::Change(RecentChanges& changes, ThreadId thread, Extent extent)
+    : changes_(changes), log_(changes.logs_[thread.value]), entry_{extent, changes.clock_} {
+  const std::scoped_lock lock(log_.mutex);
+  log_.in_flight.push_back(&entry_);
+}
+
+RecentChanges::Change::~Change() {
+  const std::scoped_lock lock(log_.mutex);
+  *std::ranges::find(log_.in_flight, &entry_) = log_.in_flight.back();
+  log_.in_flight.pop_back();
+  entry_.ended = ++changes_.clock_;
+  log_.forgotten_through =
+      std::exchange(log_.ended[log_.count++ % log_.ended.size()], entry_).ended;
+}
+
+void RecentChanges::Change::note_written(Buffers content) {
+  const uint64_t sectors = std::min(content[0].iov_len / sector_bytes, most_hashed_sectors);
+  const bool is_busy = log_.in_flight.size() > most_writes_read;
+  if (sectors == 0 || (is_busy && log_.count % writes_for_each_witness != 0)) return;
+  entry_.kind = Entry::Kind::write;
+  entry_.hashed_sectors = uint8_t(sectors);
+  entry_.hash = XXH3_64bits(content[0].iov_base, sectors * sector_bytes);
+}
+
+Task<Result<bool>> RecentChanges::watch_swap(Sector sector, const SectorBytes& expected,
+                                             const SectorBytes& desired, Task<Result<bool>> swap) {
+  Change change(*this, the_core, {sector, 1});
+  const auto version = mark_.version_of ? mark_.version_of(sector, desired) : std::nullopt;
+  const bool dates_the_lun = !mark_.version_of || sector == mark_.sector;
+  if (dates_the_lun || !version) {
+    const Result<bool> has_won = co_await std::move(swap);
+    const iovec content = as_iovec(desired);
+    if (has_won == true && dates_the_lun) {
+      dated_through_ = std::max(dated_through_, change.entry_.began);
+    } else if (has_won == true) {
+      change.note_written({&content, 1});  // it is part of a page of data
+    }
+    co_return has_won;
+  }
+  const uint64_t replaced = hash_of(expected);
+  const auto listed = unanswered_claims_.insert(unanswered_claims_.end(), {sector, replaced});
+  const Result<bool> has_won = co_await std::move(swap);
+  unanswered_claims_.erase(listed);
+  last_claim_ended_ = ++clock_;
+  if (has_won == true) {
+    change.entry_.kind = Entry::Kind::claim;
+    // A claim whose reply was lost is written once more, over itself.
+    if (expected != desired) change.entry_.hash = replaced;
+    change.entry_.version = *version;
+  }
+  co_return has_won;
+}
+
+bool RecentChanges::is_undisturbed(const Entry& write) const {
+  if (last_claim_ended_ > write.ended && guard("claim_ends_a_witness")) return false;
+  auto may_land_later = [&](const Entry& other) {
+    const bool had_ended = other.ended != 0 && other.ended <= write.began;
+    return !had_ended && other.ended != write.ended &&
+           overlap(other.extent, {write.extent.first, write.hashed_sectors});
+  };
+  return std::ranges::none_of(logs_, [&](const Log& log) {
+    const std::scoped_lock lock(log.mutex);
+    return log.forgotten_through > write.began || std::ranges::any_of(log.ended, may_land_later) ||
+           std::ranges::any_of(log.in_flight,
+                               [&](const Entry* other) { return may_land_later(*other); });
+  });
+}
+
+std::vector<RecentChanges::Entry> RecentChanges::choose_witnesses() const {
+  std::vector<Entry> entries, chosen;
+  for (const Log& log : logs_) {
+    const std::scoped_lock lock(log.mutex);
+    std::ranges::copy_if(log.ended, std::back_inserter(entries), [&](const Entry& entry) {
+      return entry.kind != Entry::Kind::no_witness && entry.ended > dated_through_;
+    });
+  }
+  std::ranges::sort(entries, std::greater(), &Entry::ended);
+  size_t writes = 0, claims = 0;
+  for (const Entry& entry : entries) {
+    const bool is_claim = entry.kind == Entry::Kind::claim;
+    if (is_claim ? claims == most_claims_read
+                 : writes == most_writes_read || !is_undisturbed(entry)) {
+      continue;
+    }
+    ++(is_claim ? claims : writes);
+    chosen.push_back(entry);
+  }
+  return chosen;
+}
+
+Task<Result<bool>> RecentChanges::is_one_missing(Path& path) {
+  for (const Entry& witness : choose_witnesses()) {
+    const Result<bool> is_gone = co_await is_missing(path, witness);
+    if (!is_gone && ++failed_looks_ % most_failed_looks == 0) dated_through_ = clock_;
+    if (is_gone != false) co_return is_gone;
+  }
+  failed_looks_ = 0;
+  co_return false;
+}
+
+Task<Result<bool>> RecentChanges::is_missing(Path& path, Entry witness) {
+  const Sector first = witness.extent.first;
+  if (witness.kind == Entry::Kind::claim) {
+    SectorBytes found;
+    CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, first, found));
+    co_return is_read && (hash_of(found) == witness.hash ||
+                          mark_.version_of(first, found).value_or(UINT64_MAX) < witness.version);
+  }
+  Bytes found(witness.hashed_sectors * sector_bytes);
+  CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, first, found));
+  if (!is_read || hash_of(found) == witness.hash) co_return false;
+  // Only now, since other paths may have carried changes and claims during the read.
+  CO_ASSIGN(const bool is_still_ours, co_await has_given_nothing_away(path));
+  co_return is_still_ours&& is_undisturbed(witness);
+}
+
+// A claim that has no answer yet may have taken effect, and the host may have been taken over.
+Task<Result<bool>> RecentChanges::has_given_nothing_away(Path& path) {
+  SectorBytes found;
+  for (const UnansweredClaim& claim : std::list(unanswered_claims_)) {
+    CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, claim.sector, found));
+    if (!is_read || hash_of(found) != claim.expected) co_return false;
+  }
+  CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, mark_.sector, found));
+  co_return is_read&& mark_.keeps_claims(found);
+}
+
+Task<bool> NotingChannel::write(Sector first, Buffers from) {
+  RecentChanges::Change change(changes_, worker_, {first, total_bytes(from) / sector_bytes});
+  const bool is_written = co_await channel_.write(first, from);
+  if (is_written) change.note_written(from);
+  co_return is_written;
+}
+
+}  // namespace atsfs

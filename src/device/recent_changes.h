@@ -1,0 +1,108 @@
+// The last changes that the array has answered, by which a new session finds out that the LUN was
+// rolled back to a time after this host's last heartbeat. See journal/recent-changes.md.
+//
+// A change is a *witness* for as long as only a rollback can explain its absence:
+// - A claim always is, since a record's version never falls.
+// - A write is, until this host begins another change to those sectors, or may have given them
+//   away. Only a claim that takes effect gives anything away, or the end of the host's slot.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <list>
+#include <mutex>
+
+#include "device/device.h"
+#include "device/scsi/path.h"
+
+namespace atsfs {
+
+class RecentChanges {
+  struct Entry {
+    enum class Kind : uint8_t { no_witness, write, claim };
+
+    Extent extent;
+    uint64_t began = 0, ended = 0;  // by `clock_`
+    Kind kind = Kind::no_witness;
+    uint8_t hashed_sectors = 0;
+    uint64_t hash = 0;     // of a write's first sectors, or of what a claim replaced
+    uint64_t version = 0;  // that a claim wrote
+  };
+
+  // Each thread has its own, so its mutex is contended only while a session comes up.
+  struct alignas(64) Log {
+    mutable std::mutex mutex;
+    std::vector<const Entry*> in_flight;
+    std::array<Entry, 256> ended;  // a ring
+    uint64_t count = 0;
+    uint64_t forgotten_through = 0;  // when the last entry ended that has left the ring
+  };
+
+ public:
+  // It must live from before a change is sent until no copy of that can land.
+  class Change {
+   public:
+    Change(RecentChanges& changes, ThreadId thread, Extent extent);
+    Change(const Change&) = delete;
+    ~Change();
+
+    void note_written(Buffers content);
+
+   private:
+    friend class RecentChanges;
+
+    RecentChanges& changes_;
+    Log& log_;
+    Entry entry_;
+  };
+
+  RecentChanges(Runtime& runtime, size_t workers) : runtime_(runtime), logs_(1 + workers) {}
+
+  // The rest is for the core alone.
+  void set_mark(RollbackMark mark) { mark_ = std::move(mark); }
+  // Runs `swap`, which is the compare-and-write that the other arguments describe.
+  Task<Result<bool>> watch_swap(Sector sector, const SectorBytes& expected,
+                                const SectorBytes& desired, Task<Result<bool>> swap);
+  // Reads the latest witnesses, through a path that has no other command. An error is the path's.
+  Task<Result<bool>> is_one_missing(Path& path);
+
+ private:
+  struct UnansweredClaim {
+    Sector sector;
+    uint64_t expected = 0;  // its hash
+  };
+
+  std::vector<Entry> choose_witnesses() const;
+  bool is_undisturbed(const Entry& write) const;
+  Task<Result<bool>> is_missing(Path& path, Entry witness);
+  Task<Result<bool>> has_given_nothing_away(Path& path);
+
+  Runtime& runtime_;
+  std::deque<Log> logs_;
+  RollbackMark mark_;
+  std::list<UnansweredClaim> unanswered_claims_;
+  uint64_t last_claim_ended_ = 0;
+  uint64_t dated_through_ = 0;  // what had ended by then needs no witness
+  uint32_t failed_looks_ = 0;
+  alignas(64) std::atomic<uint64_t> clock_ = 0;  // counts the changes that have ended
+};
+
+// A worker's Channel, whose writes are noted.
+class NotingChannel final : public Channel {
+ public:
+  NotingChannel(Channel& channel, RecentChanges& changes, ThreadId worker)
+      : channel_(channel), changes_(changes), worker_(worker) {}
+
+  Runtime& runtime() const override { return channel_.runtime(); }
+  bool takes_reads(uint64_t bytes) const override { return channel_.takes_reads(bytes); }
+  bool takes_writes(uint64_t bytes) const override { return channel_.takes_writes(bytes); }
+  Task<bool> read(Sector first, Buffers into) override { return channel_.read(first, into); }
+  Task<bool> write(Sector first, Buffers from) override;
+
+ private:
+  Channel& channel_;
+  RecentChanges& changes_;
+  const ThreadId worker_;
+};
+
+}  // namespace atsfs

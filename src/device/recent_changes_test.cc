@@ -1,0 +1,127 @@
+#include "device/recent_changes.h"
+
+#include "tests/support/device_fixture.h"
+
+namespace atsfs {
+namespace {
+
+using san::Effect;
+using san::Operation;
+
+constexpr uint64_t slot = 8, claim = 16, data = 64;
+
+// A host for which the first byte of a sector before `data` is its record's version.
+class Rig : public DeviceRig {
+ public:
+  Rig() {
+    host.set_rollback_mark({.sector = {slot},
+                            .has_gone_back = [](const SectorBytes&) { return false; },
+                            .keeps_claims = [](const SectorBytes& bytes) { return bytes[0] < 100; },
+                            .version_of =
+                                [](Sector at, const SectorBytes& bytes) {
+                                  return at.value < data ? std::optional<uint64_t>(bytes[0])
+                                                         : std::nullopt;
+                                }});
+    EXPECT_TRUE(write(host, data, 1));
+  }
+
+  // As a rollback would, or a peer.
+  void put(uint64_t sector, uint8_t value) {
+    SectorBytes bytes;
+    bytes.fill(value);
+    array.poke({sector}, bytes);
+  }
+
+  bool outlasts_a_new_session() {
+    cut_off("a");
+    world.run_for(1s);
+    release_everything();
+    return world.run(first_byte(host, 0)).has_value();
+  }
+
+  Device& host = join("a", key_of(1));
+};
+
+TEST(RecentChanges, ALostWriteIsNoticed) {
+  expect_guarded("new_session_looks_for_recent_changes", [] {
+    Rig rig;
+    EXPECT_TRUE(rig.outlasts_a_new_session());
+    rig.put(data, 0);
+    return !rig.outlasts_a_new_session();
+  });
+}
+
+TEST(RecentChanges, SoIsALostClaim) {
+  Rig rig;
+  for (uint8_t version = 0; version < 5; ++version) {
+    EXPECT_EQ(rig.world.run(Rig::swap(rig.host, claim, version, version + 1)), true);
+  }
+  EXPECT_EQ(rig.world.run(Rig::swap(rig.host, claim, 5, 5)), true);
+  EXPECT_TRUE(rig.outlasts_a_new_session());
+  rig.put(claim, 6);
+  EXPECT_TRUE(rig.outlasts_a_new_session());
+  rig.put(claim, 1);
+  EXPECT_FALSE(rig.outlasts_a_new_session());
+}
+
+TEST(RecentChanges, APeerMayOverwriteWhatAClaimHasGivenAway) {
+  expect_guarded("claim_ends_a_witness", [] {
+    Rig rig;
+    EXPECT_EQ(rig.world.run(Rig::swap(rig.host, claim, 0, 1)), true);
+    rig.put(data, 2);
+    return rig.outlasts_a_new_session();
+  });
+}
+
+TEST(RecentChanges, AnUnansweredClaimCountsOnlyIfItHasLanded) {
+  for (const bool has_landed : {false, true}) {
+    Rig rig;
+    rig.array.inject({Effect::busy, {.operations = {Operation::compare_and_write}}});
+    rig.start(Rig::swap(rig.host, claim, 0, 1));
+    if (has_landed) rig.put(claim, 1);
+    rig.put(data, 2);
+    EXPECT_EQ(rig.outlasts_a_new_session(), has_landed);
+  }
+}
+
+TEST(RecentChanges, ATakeoverIsNoRollback) {
+  Rig rig;
+  rig.put(slot, 100);
+  rig.put(data, 2);
+  EXPECT_TRUE(rig.outlasts_a_new_session());
+}
+
+TEST(RecentChanges, NorIsALaterChangeOfItsOwn) {
+  Rig unanswered;
+  unanswered.hold_next(Operation::write, Effect::hold_in_fabric, "a");
+  unanswered.start(Rig::fill(unanswered.host, {{data}, 1}, 2));
+  unanswered.put(data, 2);
+  EXPECT_TRUE(unanswered.outlasts_a_new_session());
+
+  Rig zeroed;
+  const Extent extent{{data}, 8};
+  EXPECT_TRUE(zeroed.world.run(zeroed.host.zero({&extent, 1}, Lane::data)));
+  EXPECT_TRUE(zeroed.outlasts_a_new_session());
+}
+
+TEST(RecentChanges, AHeartbeatRelievesTheWitnesses) {
+  Rig rig;
+  EXPECT_EQ(rig.world.run(Rig::swap(rig.host, slot, 0, 1)), true);
+  rig.put(data, 0);
+  EXPECT_TRUE(rig.outlasts_a_new_session());
+}
+
+TEST(RecentChanges, AWitnessThatCannotBeReadKeepsNoPathDown) {
+  for (const Effect effect : {Effect::medium_error, Effect::hold_in_fabric}) {
+    Rig rig;
+    rig.cut_off("a");
+    rig.world.run_for(1s);
+    rig.array.clear_faults();
+    rig.array.inject({effect, {.operations = {Operation::read}, .sectors = {{data, 1}}}});
+    rig.world.run_for(5min);
+    EXPECT_EQ(Rig::usable_paths(rig.host), 1);
+  }
+}
+
+}  // namespace
+}  // namespace atsfs
