@@ -8,15 +8,6 @@
 namespace atsfs::cli {
 namespace {
 
-CLI::Option* find_option(CLI::App& app, const std::string& key) {
-  if (CLI::Option* global = app.get_option_no_throw("--" + key)) return global;
-  CLI::App& mount = *app.get_subcommand("mount");
-  if (CLI::Option* option = mount.get_option_no_throw("--" + key)) return option;
-  std::string positional = key;
-  std::ranges::transform(positional, positional.begin(), toupper);
-  return mount.get_option_no_throw(positional);
-}
-
 std::string to_text(const toml::node& value) {
   if (value.is_string()) return value.as_string()->get();
   std::ostringstream text;
@@ -43,6 +34,15 @@ Status apply_file(CLI::App& app, const std::string& file) {
 }
 
 }  // namespace
+
+CLI::Option* find_option(CLI::App& app, const std::string& key) {
+  if (CLI::Option* global = app.get_option_no_throw("--" + key)) return global;
+  CLI::App& mount = *app.get_subcommand("mount");
+  if (CLI::Option* option = mount.get_option_no_throw("--" + key)) return option;
+  std::string positional = key;
+  std::ranges::transform(positional, positional.begin(), toupper);
+  return mount.get_option_no_throw(positional);
+}
 
 std::string& starting_directory() {
   std::error_code ignored;

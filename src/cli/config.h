@@ -12,6 +12,9 @@ namespace atsfs::cli {
 
 inline constexpr const char* default_config_file = "/etc/atsfs/atsfs.toml";
 
+// The option that a key of such a file stands for, or null.
+CLI::Option* find_option(CLI::App& app, const std::string& key);
+
 // After `app` has parsed the command line. `chosen_file` may be empty.
 Status apply_config(CLI::App& app, const std::string& chosen_file);
 

@@ -282,8 +282,10 @@ Result<Keeper> Keeper::start(const KeeperOptions& options, const MountFds& mount
     return fail_with_errno(Code::io, "cannot start the mount's keeper");
   }
   if (to_relieve && to_relieve->child_ != 0) waitpid(to_relieve->child_, nullptr, 0);  // it died
+  const Duration patience =
+      std::max(options.patience, options.stale_window ? options.stale_window() : Duration{});
   std::vector<std::string> words{"atsfs-keeper", "keep", options.mountpoint,
-                                 fmt::format("--patience={}us", options.patience / 1us)};
+                                 fmt::format("--patience={}us", patience / 1us)};
   if (!options.restart_command.empty()) {
     words.emplace_back("--");
     words.insert(words.end(), options.restart_command.begin(), options.restart_command.end());

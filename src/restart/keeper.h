@@ -11,6 +11,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,6 +30,8 @@ struct KeeperOptions {
   // How long it waits for a daemon to come. One that has come has six times as long to serve,
   // counted from when the last one that served died.
   Duration patience = 20s;
+  // If set, a keeper that starts is at least as patient as this says.
+  std::function<Duration()> stale_window;
   // If no service manager restarts the daemon, the keeper runs this command.
   std::vector<std::string> restart_command;
 };

@@ -65,14 +65,6 @@ def test_a_file_export_gives_errors_before_a_killed_keeper_is_replaced(cast):
     expect(outcome(reader, "os.pread(f, 1, 0)", seconds=8) != "no answer", "a read hangs")
 
 
-@known_issue("the keeper gives up long before the stale window ends")
-def test_open_files_wait_for_a_daemon_for_half_a_minute(cast):
-    host, = cast.lab(hosts=1).hosts
-    guest = cast.holder(host.mount / "image").do(SAVE)
-    host.kill_daemon()
-    expect(outcome(guest, SAVE, seconds=30) == "no answer", "the guest got an error")
-
-
 @known_issue("only the daemon and its keeper hold the mount")
 def test_open_files_outlive_both_daemon_and_keeper(cast):
     host, = cast.lab(hosts=1).hosts

@@ -5,7 +5,6 @@ import os
 import subprocess
 from pathlib import Path
 
-from known_issues import expect, known_issue
 from processes import wait_until
 
 
@@ -24,12 +23,12 @@ def unmount(mount, config):
 
 
 @contextlib.contextmanager
-def reloading(lab):
+def reloading(lab, further=None):
     """The mountpoint of a daemon, and a function that reloads it with changed settings."""
     mount, config = lab.directory / "mnt", lab.directory / "vms.toml"
     mount.mkdir()
     settings = {"url": lab.url, "mountpoint": mount, "host": "h0", "metrics": "off",
-                "run-directory": lab.directory / "run"}
+                "run-directory": lab.directory / "run", **(further or {})}
 
     def write(changes):
         config.write_text("".join(f'{key} = "{value}"\n' for key, value in (settings | changes).items() if value))
@@ -62,14 +61,41 @@ def test_a_reload_refuses_settings_with_which_no_daemon_starts(make_lab):
         assert os.listdir(mount) == []
 
 
-@known_issue("a reload does not try a new URL")
 def test_a_reload_refuses_a_url_that_leads_nowhere(make_lab):
+    lab, other = make_lab(hosts=0, size="1G"), make_lab(hosts=0, size="1G")
+    typo = lab.url.replace("iqn.", "iqn.typo")
+    with reloading(lab) as (mount, reload):
+        for url in (other.url, f"{lab.url},{other.url}", f"{lab.url},{typo}", typo):
+            for result in (reload({"url": url}), lab.atsfs("restart", mount, check=False)):
+                assert result.returncode == 1 and "--force" in result.stderr
+        assert reload({"url": typo}, "--check", "--force").returncode == 0
+        assert reload({"url": lab.url.replace("127.0.0.1", "someone@127.0.0.1")}).returncode == 0
+        assert os.listdir(mount) == []
+
+
+def test_a_reload_refuses_a_secret_that_has_become_wrong(make_lab, tmp_path):
+    lab, secret = make_lab(hosts=0, size="1G"), tmp_path / "secret"
+    lab.san.options.append("--chap=host:first-secret")
+    lab.san.restart()
+    lab.url = lab.url.replace("//", "//host@")
+    secret.write_text("first-secret")
+    with reloading(lab, {"chap-secret-file": secret}) as (mount, reload):
+        secret.write_text("other-secret")
+        assert "authentication failed" in reload({}).stderr
+        lab.san.options[-1] = "--chap=host:other-secret"
+        lab.san.restart()
+        assert reload({}).returncode == 0 and os.listdir(mount) == []
+
+
+def test_a_reload_with_the_same_login_does_not_need_the_array(make_lab):
     lab = make_lab(hosts=0, size="1G")
     with reloading(lab) as (_, reload):
-        expect(reload({"url": lab.url.replace("iqn.", "iqn.typo")}, "--check").returncode != 0, "the daemon would end")
+        outage = lab.san.fault("cut-off")
+        result = reload({"waiting-memory": "512M"}, "--check")
+        lab.san.clear(outage)
+        assert result.returncode == 0, result.stderr
 
 
-@known_issue("that looks like a file which has lost its URL")
 def test_a_reload_takes_settings_whose_url_was_given_on_the_command_line(make_lab):
     lab = make_lab(hosts=0, size="1G")
     mount, config = lab.directory / "mnt", lab.directory / "vms.toml"
@@ -77,6 +103,6 @@ def test_a_reload_takes_settings_whose_url_was_given_on_the_command_line(make_la
     config.write_text(f'mountpoint = "{mount}"\nhost = "h0"\nmetrics = "off"\nrun-directory = "{lab.directory}/run"\n')
     lab.atsfs("mount", "--config", config, "--background", lab.url)
     try:
-        expect(lab.atsfs("restart", "--config", config, check=False).returncode == 0, "it is refused")
+        lab.atsfs("restart", "--config", config)
     finally:
         unmount(mount, config)

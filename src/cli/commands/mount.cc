@@ -13,6 +13,7 @@
 #include "base/hooks.h"
 #include "cli/command.h"
 #include "cli/config.h"
+#include "cli/next_settings.h"
 #include "cli/startup.h"
 #include "cli/target.h"
 #include "cli/version.h"
@@ -48,6 +49,8 @@ struct Options {
   bool eager_workers = false;
   Duration wait_for_lun{};
   KeeperOptions keeper;
+  bool has_restart_wait = false;
+  Json on_command_line;
 };
 
 Result<std::string> choose_host_name(std::string name) {
@@ -176,13 +179,15 @@ Status require_no_kept_mount(const HostLock& lock) {
 }
 
 Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMount& mount,
-             const fs::path& run_directory, HostLock& lock) {
+             const fs::path& run_directory, HostLock& lock, Daemon*& serving) {
   EventLoop loop;
   ASSIGN(const std::unique_ptr<SavedState> saved_state,
          SavedState::open(loop, run_directory, lock, mount.take_stored_fds()));
   daemon_options.mount.memory = &saved_state->restart_record();
   fuse::ExportedFiles exported_files(options.subtype);
   Daemon daemon(loop, daemon_options, *saved_state);
+  serving = &daemon;
+  add_settings_command(daemon, options.on_command_line, daemon_options.device);
   daemon.add_service(vhost::make_export_service(daemon, exported_files));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
@@ -207,6 +212,10 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.device.url = options.url;
   std::string& secret_file = daemon.device.chap_secret_file;
   if (!secret_file.empty()) secret_file = full_path(secret_file);
+  Daemon* serving = nullptr;  // only a daemon that has joined starts a keeper
+  if (!options.has_restart_wait) {
+    options.keeper.stale_window = [&] { return serving->volume()->deadlines().stale_window; };
+  }
   // Before the array is asked anything, so that a keeper knows that somebody is trying.
   options.keeper.mountpoint = full_path(options.mountpoint);
   ASSIGN(const std::unique_ptr<fuse::KeptMount> mount, fuse::KeptMount::inherit(options.keeper));
@@ -239,7 +248,7 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.workers = options.workers;
   if (options.eager_workers) daemon.use_of_workers = WorkerPool::Use::always;
   daemon.mount.machine_id = lock->machine_id();
-  return serve(options, daemon, *mount, run_directory, *lock);
+  return serve(options, daemon, *mount, run_directory, *lock, serving);
 }
 
 Result<int> run(Options options) {
@@ -339,9 +348,9 @@ Action define(CLI::App& app) {
   app.add_option("--run-directory", options->run_directory,
                  "For this host's lock, exports and restart record; in RAM (one under /run/atsfs)")
       ->type_name("DIRECTORY");
-  add_duration_option(
-      app, "--restart-wait", options->keeper.patience,
-      "How long open files wait for a daemon that has died to be started again (20s)");
+  add_duration_option(app, "--restart-wait", options->keeper.patience,
+                      "How long open files wait for a daemon that has died to be started again "
+                      "(the stale window, and at least 20s)");
   // It brings guests back after a power cut however late the array is; there is no figure. It is
   // off so that a wrong URL fails at once. Turn it on for a mount at boot, as the package's unit
   // does. See journal/whole-hosts.md.
@@ -356,7 +365,12 @@ Action define(CLI::App& app) {
   add_examples(app, {"atsfs mount iscsi://san/iqn.2027-01.com.example:vms/0 /srv/vms",
                      "atsfs mount /dev/mapper/vms /srv/vms",
                      "atsfs mount --config /etc/atsfs/vms.toml --background"});
-  return [options] { return run(*options); };
+  app.callback(
+      [options, &app] { options->on_command_line = settings_on_command_line(*app.get_parent()); });
+  return [options, &app] {
+    options->has_restart_wait = app.count("--restart-wait") > 0;
+    return run(*options);
+  };
 }
 
 const Command command("mount", "Join a volume and serve it, until SIGTERM or umount", define);

@@ -1,6 +1,5 @@
 #include "cli/command.h"
-#include "cli/target.h"
-#include "daemon/metrics.h"
+#include "cli/next_settings.h"
 #include "machine/control.h"
 #include "restart/saved_state.h"
 
@@ -12,20 +11,10 @@ constexpr int exit_other_version = 3;
 
 struct Options {
   std::string mountpoint;
-  bool only_checks = false, returns_at_once = false;
+  bool only_checks = false, returns_at_once = false, trusts_login = false;
 };
 
-// The options' own rules were applied as the file was read.
-Status check_settings(const CLI::App& mount) {
-  const auto metrics = mount.get_option("--metrics")->as<std::string>();
-  if (mount.count("--metrics") > 0 && metrics != "off") TRY(check_metrics_address(metrics));
-  OpenOptions login = login_options();
-  login.url = mount.get_option("URL")->as<std::string>();
-  if (login.url.empty()) return fail(Code::invalid, "the settings have no url");
-  return check_login_settings(login);
-}
-
-Result<int> run(const Options& options) {
+Result<int> run(CLI::App& program, const Options& options) {
   const std::string& mountpoint = options.mountpoint;
   if (mountpoint.empty()) return fail(Code::invalid, "give a MOUNTPOINT, or --config");
   const Json question{{"command", "state"}};
@@ -34,6 +23,9 @@ Result<int> run(const Options& options) {
   if (!can) {
     say(stderr, "atsfs restart: {}\n", can.error().message);
     return exit_other_version;
+  }
+  if (const Status fit = check_next_settings(program, mountpoint, !options.trusts_login); !fit) {
+    return fail(Code::invalid, "the next daemon could not start: {}", fit.error().message);
   }
   // An array that does not answer is no obstacle, since the next daemon waits for it.
   const Result<Json> looked = call_daemon(mountpoint, {{"command", "check-restart"}}, longest_look);
@@ -68,16 +60,18 @@ Action define(CLI::App& app) {
   app.add_flag("--check", options->only_checks,
                "Only check that this atsfs could take over; 3 if not");
   app.add_flag("--no-wait", options->returns_at_once, "Do not wait for the next daemon");
+  // It lets a daemon be given a new URL or secret while the array is away; there is nothing to
+  // measure. It is off because a mistake in those costs every guest its disks. Give it only when
+  // they are surely right. See journal/bugs/reload-with-a-wrong-login.md.
+  app.add_flag("--force", options->trusts_login,
+               "Do not try a new URL, initiator name or secret on the array first");
   add_examples(app, {"atsfs restart /srv/vms", "atsfs restart --check /srv/vms"});
   return [options, &app]() -> Result<int> {
     const CLI::App& mount = *app.get_parent()->get_subcommand("mount");
     if (options->mountpoint.empty() && mount.count("MOUNTPOINT") > 0) {
       options->mountpoint = mount.get_option("MOUNTPOINT")->as<std::string>();
-      if (const Status can = check_settings(mount); !can) {
-        return fail(Code::invalid, "the next daemon could not start: {}", can.error().message);
-      }
     }
-    return run(*options);
+    return run(*app.get_parent(), *options);
   };
 }
 
