@@ -6,7 +6,7 @@ Open. Found by 200,000 new seeds on the last core. Each is red at c1c193b too. N
 
 | Seed | Broken | What the referee saw |
 |---|---|---|
-| 10036011410 | P3 | With timed fencing, a host woke from a pause of 13.5 s in which it had been taken over. Its heartbeat failed, and 12 ms later its compare-and-write changed another slot |
+| 10036011410 | P3 | With timed fencing, a host woke from a pause of 13.5 s in which it had been taken over. Its heartbeat failed, and 12 ms later its compare-and-write changed another slot. [Since mended](reused-slot-passes-for-a-leave.md) |
 | 10036001164 | P8 | With timed fencing, a host that had not been held up was taken over |
 | 536020592 | P8 | A host that had not been held up lost its key |
 | 1036014853 | P8 | A host was fenced after it had been held up for only 4.7 s |

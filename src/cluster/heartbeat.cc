@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "claim/fencing.h"
 #include "cluster/slot_rules.h"
 
 namespace atsfs {
@@ -208,7 +209,12 @@ Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {
         slot_->version() < durable_version_ && guard("slot_that_went_back_fences");
     if (has_gone_back) return session_.fence(std::string(lun_has_gone_back));
     bool ours = next.number == self.number;
-    if (state == SlotState::left && (!ours || next.state == state)) return Decision::leave;
+    // Another host has the slot if our leave has won unseen, but also if we were taken over. Only a
+    // key or a recent heartbeat rules out the second.
+    const bool has_left = ours ? next.state == SlotState::left
+                               : session_.fencing().every_command_vouches() ||
+                                     session_.is_confirmed() || !guard("reused_slot_is_no_leave");
+    if (state == SlotState::left && has_left) return Decision::leave;
     if (!ours || next.state != SlotState::live) {
       reached("found_own_slot_taken");
       return session_.fence(fmt::format("{} took this host over",

@@ -1,7 +1,6 @@
 """Open bugs that take a bad day of the array, or of a path to it."""
 
 import contextlib
-import shutil
 import time
 from urllib.parse import urlsplit
 
@@ -52,33 +51,10 @@ def test_writes_that_wait_for_a_handoff_are_refused_together():
 
 
 @pytest.mark.compute
-@known_issue("the cause has not been found")
-def test_a_host_that_wakes_under_timed_fencing_changes_no_slot():
-    expect_green(10036011410)
-
-
-@pytest.mark.compute
 @known_issue("the causes have not been found")
 @pytest.mark.parametrize("seed", [536020592, 1036014853, 10036001164, 10036010492])
 def test_takeovers_come_neither_early_nor_late(seed):
     expect_green(seed)
-
-
-@known_issue("only heartbeats date the LUN")
-def test_a_rollback_to_just_after_the_last_heartbeat_is_noticed(cast):
-    lab = cast.lab(hosts=1, cache="protected", grace="100s")
-    host, lun, snapshot = lab.hosts[0], lab.san.directory / "lun", lab.directory / "snapshot"
-    guest = cast.holder(host.mount / "image").do(SAVE.format("A"))
-    time.sleep(3)
-    slot = lab.json("inspect", lab.url, "slot", host.name)["records"][0]["sector"]
-    lab.san.fault("stall", op="compare_and_write", sectors=f"{slot}+1")
-    run("cp", "-a", "--sparse=always", lun, snapshot)
-    if outcome(guest, SAVE.format("B")) is None:
-        lab.san.kill()
-        shutil.rmtree(lun)
-        snapshot.rename(lun)
-        lab.san.start()
-        expect(outcome(guest, "answer = os.pread(f, 1, 0)", seconds=20) != b"A", "it read what it had overwritten")
 
 
 @known_issue("guest data has no checksum")

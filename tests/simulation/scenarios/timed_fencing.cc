@@ -170,6 +170,42 @@ SCENARIO(rescue_slots_outlive_their_recoverer) {
   stage.finish({});
 }
 
+// A joiner is about to move from a rescue slot to a host's, and is held up. Meanwhile it is taken
+// over, and another joiner gets that rescue slot.
+SCENARIO(timed_fencing_stops_a_joiner_whose_rescue_slot_was_reused) {
+  ClusterOptions options = fenced_by(seed, declared_delay);
+  options.hosts = 5;
+  options.format.max_hosts = 2;
+  options.mount_all = false;
+  Stage stage(options);
+  stage.mount(0);
+  stage.mount(1);
+  const Geometry& geometry = stage.cluster.geometry();
+  const Sector rescue_slot = geometry.slot(SlotIndex{uint16_t(geometry.host_slots)});
+  stage.faults.pause(stage.life(0), 7s);  // or the joiner would find the volume full
+  Life& joiner = stage.cluster.start(2);
+  stage.cluster.run_for(4200ms);
+  stage.must(stage.life(1).unmount());
+  // Its next heartbeat shows it the free slot, and the change after that is its leave.
+  stage.tripwire.arm(
+      [&](Life& life, const san::CommandView& command) {
+        return &life == &joiner && command.operation == san::Operation::compare_and_write &&
+               command.ranges.front().first == rescue_slot.value;
+      },
+      1,
+      [&](Life& life, const san::CommandView& command) {
+        return stage.faults.hold(life, command.id, san::Effect::hold_in_fabric, 4 * declared_delay);
+      });
+  stage.wait_for_recovery(joiner);
+  require(joiner.fate.recovered.has_come(), "progress", "the joiner was not taken over");
+  stage.mount(3);
+  require(!stage.cluster.mount(4), "progress", "the last joiner needed no rescue slot");
+  stage.cluster.run_for(4 * declared_delay);
+  require(!joiner.is_mounting() && !joiner.has_mounted(), "P3", "a joiner outlived its takeover");
+  stage.must(stage.life(3).unmount());
+  stage.finish({});
+}
+
 // A recoverer meets BUSY in the middle of its takeover, until after it has been taken over itself.
 SCENARIO(timed_fencing_holds_back_a_deposed_recoverer) {
   Stage stage(fenced_by(seed, declared_delay));
