@@ -115,13 +115,15 @@ class Story:
         together(self.wait_for_boot, self.hosts)
         self.bring_package(self.packages[0])
         self.follow("Install")
-        self.follow("Connect the LUN")
-        together(lambda host: host.wait_until("[ $(multipath -ll vms | grep -c 'active ready') = 2 ]"),
+        self.follow("A second volume", 0)
+        self.follow("A second volume", 1)
+        together(lambda host: host.wait_until("[ $(multipath -ll db | grep -c 'active ready') = 2 ]"),
                  self.hosts)
         # Each tests its array first, which has taken a busy emulator six minutes.
-        verdict, _ = together(lambda heading: self.follow(heading, seconds=900), ["Format", "A second volume"])
+        verdict, _ = together(lambda block: self.follow(*block, seconds=900), [("Format", 0), ("A second volume", 2)])
         assert "This LUN is fit for atsfs" in verdict
         self.follow("Mount")
+        self.follow("A second volume", 3)
         self.follow("Tell libvirt")
 
     def start_and_migrate(self):
@@ -170,7 +172,7 @@ class Story:
         self.survive_without(host, 1, check)
 
     def grow(self):
-        self.arrays[0].grow("2T")
+        self.arrays[1].grow("2T")
         assert "2.0T" in self.follow("Grow a volume")
 
     def upgrade(self):
@@ -249,7 +251,8 @@ def build_packages(directory):
 def report(host):
     print(f"---- console of {host.name}\n{(host.directory / 'console').read_text(errors='replace')[-3000:]}")
     with contextlib.suppress(Exception):
-        print(host.attempt("systemctl --failed; dmesg | tail -30; journalctl -n 150", seconds=60).stdout)
+        print(host.attempt("systemctl --failed; dmesg | tail -30; journalctl -n 150; journalctl -n 80 -u 'atsfs@*'",
+                           seconds=60).stdout)
 
 
 @pytest.fixture
