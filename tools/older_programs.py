@@ -5,6 +5,8 @@ import subprocess
 
 from processes import ROOT
 
+LAST_RELEASE = "c9a541fd"
+
 
 def built_from(revision, programs=("atsfs",)):
     """Returns the directory of the programs. Any number of processes may ask at once."""

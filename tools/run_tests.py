@@ -9,8 +9,9 @@ import sys
 import time
 from collections.abc import Sequence
 
+from older_programs import LAST_RELEASE, built_from
 from processes import ROOT
-from runner.builds import build_for, needs_a_sanitizer
+from runner.builds import build_for, needs_a_slow_build
 from runner.catalogue import LINT, PYTEST, Test, pytest_tests, unit_tests
 from runner.costs import RECORDED, Estimates
 from runner.execution import run_jobs
@@ -34,6 +35,7 @@ def test(arguments: list[str]) -> int:
     if arguments:
         build_for(arguments)
         return subprocess.run([*PYTEST, *arguments], cwd=ROOT).returncode
+    built_from(LAST_RELEASE)  # for the tests of upgrades, which must not compile beside running daemons
     units = [test for build in ("build", "build-asan", "build-tsan") for test in unit_tests(build)]
     return run("test", [LINT, *units, *pytest_tests()])
 
@@ -44,7 +46,7 @@ def quick(arguments: list[str]) -> int:
 
     def is_quick(test: Test) -> bool:
         is_short = estimates.of(test.name).seconds <= QUICK_SECONDS[test.kind] or test.name == QUICK_CAMPAIGN
-        return is_short and not needs_a_sanitizer(test.name.partition("[")[0])
+        return is_short and not needs_a_slow_build(test.name.partition("[")[0])
 
     return run("quick", [LINT, *unit_tests("build"), *filter(is_quick, pytest_tests("-m", "not alone"))])
 
@@ -79,4 +81,4 @@ def costs(arguments: list[str]) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit({"test": test, "soak": soak, "costs": costs}[sys.argv[1]](sys.argv[2:]))
+    sys.exit({"test": test, "quick": quick, "soak": soak, "costs": costs}[sys.argv[1]](sys.argv[2:]))

@@ -28,7 +28,7 @@ def test_shares(shared, number):
     shared.append(number)
 
 
-def test_passes():
+def test_passes(tmp_path):
     assert on_emulator_cores()[0] == "taskset"
 
 

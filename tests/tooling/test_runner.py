@@ -40,6 +40,10 @@ def test_a_good_run_ends_with_its_totals_and_keeps_its_timings(run, tmp_path):
     assert not measured.of(f"{SAMPLES}::test_is_known").emulates_a_host
 
 
+def test_only_tests_that_share_a_fixture_must_stay_together():
+    assert [test.shares_a_fixture for test in samples("shares or passes")] == [True] * 5 + [False]
+
+
 @pytest.mark.parametrize("test, evidence", [
     ("answers_wrongly", "assert (6 * 9) == 42"),
     ("spoils_its_teardown", "the log of a host"),

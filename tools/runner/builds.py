@@ -18,6 +18,7 @@ DIRECTORY_OF_PRESET = {"release": "build", "hooks": "build-hooks", "asan": "buil
 MODULES = [path for directory in ("tools", "tests") for path in (ROOT / directory).rglob("*.py")]
 # Signs of a test whose programs are named elsewhere: it runs pytest or a script, or reads their names.
 RUNS_OTHERS = re.compile(r"'pytest'|run\.py|gtest_|\bfuzz\b")
+SLOW_BUILDS = re.compile(r"build-[at]san|older_programs")
 
 
 @functools.cache
@@ -72,11 +73,9 @@ def presets_named_in(source: str) -> list[str]:
 
 
 @functools.cache
-def needs_a_sanitizer(test: str) -> bool:
-    def is_named_in(source: str) -> bool:
-        return not {"asan", "tsan"}.isdisjoint(presets_named_in(source))
-
-    return is_named_in((ROOT / test.partition("::")[0]).read_text()) and is_named_in(source_of(test))
+def needs_a_slow_build(test: str) -> bool:
+    file = ROOT / test.partition("::")[0]
+    return bool(SLOW_BUILDS.search(file.read_text()) and SLOW_BUILDS.search(source_of(test)))
 
 
 def tests_named_by(argument: str) -> list[str]:

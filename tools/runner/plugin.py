@@ -10,7 +10,8 @@ import pytest
 
 from processes import EMULATOR_NOTE
 
-SETS_ONLY_THE_ENVIRONMENT = "zero_ahead"  # a fixture of every file, in tests/conftest.py
+# These fixtures outlive a test, but carry nothing from one test to the next.
+STATELESS_FIXTURES = {"pytestconfig", "tmp_path_factory", "zero_ahead"}
 GRAVEST_FIRST = ("failed", "xfailed", "skipped", "passed")
 
 
@@ -38,7 +39,7 @@ def describe(item: pytest.Item) -> dict[str, object]:
     return {
         "name": item.nodeid,
         "kind": next((mark for mark in ("alone", "compute") if item.get_closest_marker(mark)), "processes"),
-        "shares_a_fixture": bool(shared - {SETS_ONLY_THE_ENVIRONMENT}),
+        "shares_a_fixture": bool(shared - STATELESS_FIXTURES),
         "limit_seconds": float(limit.args[0] if limit else item.config.getini("timeout")),
     }
 

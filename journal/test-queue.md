@@ -1,0 +1,54 @@
+# One queue for all tests
+
+**Problem.** `./dev test` took 33 to 65 minutes on 32 cores. Three stages ran in turn, with four, ten and one worker, and each file was one piece of work.
+No run kept its timings, so nobody knew which pieces were long.
+
+## What the tests cost
+
+We measured this once, with the tests of c9a541fd, on 16 cores of a machine whose load was between 80 and 135. Times by the clock are therefore too long.
+
+| Work | Tests | Seconds | CPU seconds |
+|---|---:|---:|---:|
+| Daemons and guests | 2,750 | 13,300 | 9,000 |
+| Jobs with an emulated host | 260 | 3,000 | 2,300 |
+| Simulation, models and fuzzers | 930 | 6,600 | 2,900 |
+| Unit tests, in three builds | 123 | 1,900 | 1,400 |
+| Tests that run alone | 15 | 420 | 540 |
+
+The table includes estimates for a few hundred tests that were added meanwhile. The guide took 826 s. The lint takes a further 1,200 CPU seconds.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More workers for xdist | Not built. It knows nothing of weights, so a history that uses three cores counts the same as a test that sleeps. |
+| A process for each test | Not built. At about half a second to start pytest, 4,000 tests would cost 2,000 CPU seconds more. Jobs of 30 s make about 740 processes. |
+| Computing at idle priority, on the daemons' cores | Not built. Each daemon has a session of its own, and the kernel shares cores out by session, so `nice` does not rank a test below them. A starved fuzzer would also meet its time limit. |
+| Pinning each job to cores of its own | Not built. A daemon on fewer than twelve cores starts fewer workers, and the test would silently test less. |
+| Pinning each emulator to one core | Not built. QEMU's network runs on another thread than its processor. |
+| Two sets of cores, which jobs book | **Chosen.** Only the emulator moves to the reserved set, so a native daemon in the same test keeps its workers. |
+| Running the tests marked `alone` while the guide ends | Not built. Several stall the kernel on purpose, and the guide has deadlines. They cost up to seven minutes at the end of each run. |
+
+Played through with those costs, the schedule takes 23 minutes on 32 cores, 53 on 16, and 4.6 hours on two. That is a calculation from inflated times, and not a measurement.
+
+## What went wrong
+
+- The first version kept together all tests with any fixture wider than a function. `tmp_path` needs such a fixture, so most files stayed whole, and the models were one job of 1,900 s.
+  Playing the schedule through showed it. The run above was made with that version.
+- Nine tests failed in that run. Eight ran programs that a damaged compiler cache had spoiled, and one found a stale name in a document.
+  A header that is edited during a compilation can spoil the cache, so `./dev` now uses ccache's depend mode.
+- The first `tests/costs.tsv` came from that run. Work that only computes had waited for cores, so its seconds were cut down to its CPU seconds. The lint's seconds were an estimate.
+
+## Tests that fail at random
+
+| Cause | What was done |
+|---|---|
+| A limit of real time round emulated or sanitized work | Such work has the reserved cores, which are never overbooked. |
+| Several emulated processors, each on a thread | One test guest still had two. They now share a thread. |
+| An array that restarts finds its port taken by another lab | This was found by reading, and gets likelier with more labs at once. `free_port` now keeps each port bound. |
+| The release that follows `close()`; a random run that must reach an event | The known cases had been mended. The run above showed no other, so nothing was changed. |
+| A child inherits a file on a stalled mount | The two known cases had been mended. We timed 1,793 starts of a program, by 265 tests that had a file open on a mount, and the slowest took 0.05 s. |
+| `test_verified_io_sees_no_restart[core]` once got EIO | **Not found.** It passed 48 more runs at a load of 130. The limit of 16 inheritances is not the cause, since the test restarts 15 times. |
+
+We did not move all starts of programs into a helper process. A child's close publishes the file's changes, and [tests rely on that](bugs/test-waits-for-its-own-child.md) before they set a stall,
+so the helper would change what those 265 tests do. The runner instead kills a job that outlasts its limit, so such a hang fails the run and no longer stops it.
