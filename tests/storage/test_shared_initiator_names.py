@@ -11,6 +11,7 @@ from relay import Relay
 from separate_machine import NAME, Machine
 
 from lio import Lio
+from older_programs import built_from
 from processes import program, wait_until
 from san import San
 
@@ -19,7 +20,7 @@ SAVE = "os.pwrite(f, b'{}' * 4096 * 16, 0); os.fsync(f)"
 
 
 class Site:
-    def __init__(self, cast, directory, array, portals=1, fencing=()):
+    def __init__(self, cast, directory, array, portals=1, fencing=(), older=None):
         self.cast, self.directory, self.count = cast, directory, 0
         if array == "lio":
             self.urls = [cast.enter_context(Lio(directory / "lio", size=512 << 20)).url]
@@ -27,10 +28,8 @@ class Site:
             self.san = cast.enter_context(San(directory / "san", size="2G", cache="protected", portals=portals,
                                               **({"reservations": array} if array != "nexus" else {})))
             self.urls = self.san.urls
-        self.atsfs("format", self.urls[0], "--skip-qualify", "--grace", "8s", "--stale-window", "600s", *fencing)
-
-    def atsfs(self, *arguments):
-        subprocess.run([program("atsfs"), *arguments], check=True, timeout=300)
+        subprocess.run([program("atsfs", older), "format", self.urls[0], "--skip-qualify", "--grace", "8s",
+                        "--stale-window", "600s", *fencing], check=True, timeout=300)
 
     def machine(self, name, initiator, urls=None, **options):
         self.count += 1
@@ -174,3 +173,19 @@ def test_a_host_changes_over_from_the_older_isids(make_site, array):
         host.environment = {}
         assert host.mounts() and (host.seen_at / "file").read_text() == end.__name__
         host.stop()
+
+
+@pytest.mark.parametrize("array", ["name", "lio"])
+def test_a_host_of_the_last_release_is_found_although_its_slot_has_no_initiator_name(make_site, array):
+    older = built_from("c9a541fd")
+    site = make_site(array, older=older)
+    live, twin = site.machine("kvm3", "kvm3", older=older), site.machine("kvm4", "kvm3")
+    assert live.mounts()
+    assert not twin.mounts() and "host kvm3 has this volume mounted" in twin.log_text()
+    (live.seen_at / "other").write_text("served")
+    assert "path " not in live.log_text() and "fenced" not in live.log_text()
+    live.stop()
+
+    site.fence_with_writes_on_their_way(older=older)
+    assert site.machine("kvm2", "kvm1").mounts()
+    assert not site.late_writes_land()
