@@ -4,10 +4,8 @@ import contextlib
 
 import pytest
 from libvirt_site import AS_SHARED, TUNNEL, LibvirtSite
-from older_programs import built_from
+from older_programs import LAST_RELEASE, built_from
 from processes import ROOT, wait_until
-
-LAST_RELEASE = "c9a541fd"
 
 
 @pytest.mark.timeout(2400)  # the first case builds that release

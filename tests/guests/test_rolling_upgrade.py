@@ -3,8 +3,7 @@
 import pytest
 from bare_qemu import BareQemu, blockdev
 from cast import create, name_successor, vouch
-from older_programs import built_from
-from test_libvirt_upgrade import LAST_RELEASE
+from older_programs import LAST_RELEASE, built_from
 
 pytestmark = [pytest.mark.timeout(2400), pytest.mark.parametrize("locking", ["on", "off"])]  # one builds that release
 OLD, NEW, OTHER = range(3)
