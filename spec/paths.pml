@@ -111,6 +111,18 @@ inline bury(path) {
   d_step { finish_preemption(path); in_doubt[path] = false }
 }
 
+/* The host gives a path's key back to make room for others. Nothing is aborted, and no reset follows. */
+inline shed(path) {
+  d_step {
+    !fenced && established[path] && up[1 - path] && key[1 - path] && losses < MAX_PATH_LOSSES &&
+    (!CURRENT(path).value && !in_doubt[path] || !GUARD(spare_path_has_nothing_in_flight)) ->
+    losses++; lose(path);
+    in_doubt[path] = false; established[path] = false; announced[path] = false
+  };
+  if :: beat() :: skip fi;
+  key[path] = 0
+}
+
 active proctype Host() {
   byte path;
   atomic { if :: shown_to_drain = true :: skip fi };
@@ -119,6 +131,7 @@ active proctype Host() {
      if
      :: atomic { !fenced && !up[path] } -> restore(path)
      :: bury(path)
+     :: shed(path)
      :: beat()
      :: d_step { !fenced && !pending && writes < MAX_WRITES -> writes++; pending = writes }
      :: d_step {
