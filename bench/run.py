@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.append(str(ROOT / "tools"))
 
 import report
+import scenarios_bad_days
 import scenarios_fleet
 import scenarios_freeing
 import scenarios_growth
@@ -57,6 +58,11 @@ SCENARIOS = {
     "handoff": (scenarios_fleet.handoff, FRONT_ENDS, ["200us"]),
     "restart": (scenarios_fleet.restart, ["fuse"], LATENCIES),
     "mount": (scenarios_fleet.mount_and_check, ["fuse"], LATENCIES),
+    "few-keys": (scenarios_bad_days.few_keys, ["fuse"], ["200us"]),
+    "many-deaths": (scenarios_bad_days.many_deaths, ["fuse"], ["200us"]),
+    "power-cut": (scenarios_bad_days.power_cut, ["fuse"], ["200us"]),
+    "controller": (scenarios_bad_days.controller, ["fuse"], ["200us"]),
+    "restart-all": (scenarios_bad_days.restart_all, ["fuse"], ["200us"]),
     "neighbours": (scenarios_neighbours.neighbours, FRONT_ENDS, LATENCIES),
     "footprint": (scenarios_neighbours.footprint, FRONT_ENDS, LATENCIES),
     "slow-fsync": (scenarios_tails.slow_fsync, FRONT_ENDS, LATENCIES),
@@ -107,6 +113,7 @@ def parse_options():
     add("--subjects", type=some_of(SUBJECTS), default=list(SUBJECTS))
     add("--works", type=some_of(WORKS), help=f"a part of a scenario: {', '.join(WORKS)}")
     add("--guests", type=some_of(list(map(str, scenarios_host.GUEST_COUNTS))), help="of `host`")
+    add("--hosts", type=int, help="of the scenarios on the limited array, in place of 120")
     add("--rounds", type=int)
     add("--brief", action="store_true", help="end with a short table of medians, and draw no plots")
     add("--raw", metavar="PATTERN", help="end with every round of the figures whose names match")

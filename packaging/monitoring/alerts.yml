@@ -26,7 +26,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The array does not answer this host. See: An array outage"}
       - alert: AtsfsPathDown
-        expr: atsfs_usable_paths + atsfs_standby_paths < atsfs_paths
+        expr: atsfs_usable_paths + atsfs_standby_paths + atsfs_spare_paths < atsfs_paths
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "A path to the LUN does not work. See: A path is down"}

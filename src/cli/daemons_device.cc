@@ -1,15 +1,25 @@
 #include "cli/daemons_device.h"
 
+#include <asio/local/stream_protocol.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
 #include <set>
 
+#include "base/budget.h"
+#include "base/completion.h"
 #include "daemon/lun_commands.h"
 #include "device/logins.h"
 #include "device/scsi/path.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {
 
 constexpr Duration patience = 5s;
+// A healthy daemon has had a heartbeat lately, and answers its first question and each read in
+// time.
+constexpr Duration oldest_heartbeat = 3s, longest_first_answer = 1s, longest_read = 10s;
+constexpr uint64_t reads_at_once = 16, longest_line = 4 * KiB;
 
 std::unexpected<Error> only_reads() {
   return fail(Code::denied, "a command can only read through the daemon");
@@ -17,10 +27,11 @@ std::unexpected<Error> only_reads() {
 
 class DaemonsDevice final : public Device {
  public:
-  explicit DaemonsDevice(std::string mountpoint) : mountpoint_(std::move(mountpoint)) {}
+  DaemonsDevice(EventLoop& loop, MountEntry mount, std::optional<Duration> limit)
+      : loop_(loop), mount_(std::move(mount)), limit_(limit) {}
 
-  Status ask_info() {
-    ASSIGN(const Json answer, call_daemon(mountpoint_, {{"command", "lun"}}, patience));
+  Status ask_info(const Json& request = {{"command", "lun"}}, Duration limit = patience) {
+    ASSIGN(const Json answer, call_daemon(mount_.mountpoint, request, limit));
     ASSIGN(info_, decode_device_info(answer));
     return ok();
   }
@@ -30,17 +41,15 @@ class DaemonsDevice final : public Device {
   Task<Status> refresh_info() override { co_return ask_info(); }
 
   Task<Status> read(Sector first, Buffers into, Route) override {
-    Bytes bytes;
-    for (const uint64_t wanted = total_bytes(into); bytes.size() < wanted;) {
-      const uint64_t step = std::min(wanted - bytes.size(), longest_read_for_a_command);
-      CO_ASSIGN(const Json answer, ask({{"command", "lun-read"},
-                                        {"lun", info_.description},
-                                        {"first", first.value + bytes.size() / sector_bytes},
-                                        {"sectors", step / sector_bytes}}));
-      CO_ASSIGN(const Bytes piece, decode_sectors(answer, step));
-      bytes.insert(bytes.end(), piece.begin(), piece.end());
+    const uint64_t wanted = total_bytes(into);
+    for (uint64_t done = 0; done < wanted; done += longest_read_for_a_command) {
+      const uint64_t bytes = std::min(wanted - done, longest_read_for_a_command);
+      const std::vector<iovec> piece = slice(into, done, bytes);
+      if (!reads_.try_take(0)) co_await reads_.take(0);
+      const Status status = co_await read_piece(first + done / sector_bytes, piece);
+      reads_.give_back(0);
+      CO_TRY(status);
     }
-    scatter(bytes, into);
     co_return ok();
   }
 
@@ -85,14 +94,69 @@ class DaemonsDevice final : public Device {
   Task<> close() override { co_return; }
 
  private:
-  // Code::io would pass for a sector that cannot be read, and so for damage.
-  Result<Json> ask(const Json& request) const {
-    Result<Json> answer = call_daemon(mountpoint_, request);
-    if (!failed_with(answer, Code::io)) return answer;
-    return fail(Code::not_ready, "{}", answer.error().message);
+  Result<Json> ask(const Json& request) {
+    return note_failure(call_daemon(mount_.mountpoint, request, limit_));
   }
 
-  const std::string mountpoint_;
+  // Code::io would pass for a sector that cannot be read, and so for damage.
+  Result<Json> note_failure(Result<Json> answer) {
+    if (!answer && health_) health_ = fail(Code::not_ready, "{}", answer.error().message);
+    TRY(health_);
+    return answer;
+  }
+
+  Task<Status> read_piece(Sector first, Buffers into) {
+    CO_TRY(health_);
+    const uint64_t bytes = total_bytes(into);
+    const std::string request = to_line({{"command", "lun-sectors"},
+                                         {"lun", info_.description},
+                                         {"first", first.value},
+                                         {"sectors", bytes / sector_bytes}});
+    const Result<std::string> text = co_await exchange(request, bytes + longest_line);
+    const size_t line_bytes = text ? text->find('\n') + 1 : 0;
+    CO_ASSIGN(const Json answer,
+              note_failure(text ? parse_answer(text->substr(0, line_bytes)) : fail(text.error())));
+    if (const auto why = field<std::string>(answer, "unreadable")) {
+      co_return fail(Code::io, "{}", *why);
+    }
+    if (text->size() != line_bytes + bytes) CO_TRY(note_failure(no_answer()));
+    scatter({reinterpret_cast<const uint8_t*>(text->data()) + line_bytes, bytes}, into);
+    co_return ok();
+  }
+
+  // Returns all that the daemon sends before it hangs up, which must be less than `room`.
+  Task<Result<std::string>> exchange(const std::string& request, uint64_t room) {
+    asio::local::stream_protocol::socket socket(loop_.context());
+    const TimerId timer = loop_.schedule(limit_.value_or(24h), [&] { socket.close(); });
+    std::string text(room, 0);
+    size_t received = 0;
+    std::error_code error = co_await completion(
+        [&](auto done) { socket.async_connect(mount_.control_socket().string(), done); });
+    if (!error) asio::write(socket, asio::buffer(request), error);
+    if (!error) {
+      error = co_await completion([&](auto done) {
+        asio::async_read(socket, asio::buffer(text), [&, done](std::error_code end, size_t bytes) {
+          received = bytes;
+          done(end);
+        });
+      });
+    }
+    loop_.cancel(timer);
+    if (error != asio::error::eof) co_return no_answer();
+    text.resize(received);
+    co_return text;
+  }
+
+  std::unexpected<Error> no_answer() const {
+    return fail(Code::not_ready, "the daemon of {} has stopped answering; try again",
+                mount_.mountpoint.string());
+  }
+
+  EventLoop& loop_;
+  const MountEntry mount_;
+  const std::optional<Duration> limit_;
+  Budget reads_{loop_, {reads_at_once, UINT64_MAX}};
+  Status health_;
   DeviceInfo info_;
 };
 
@@ -106,7 +170,22 @@ Result<std::set<std::pair<uint64_t, int>>> places_of(const std::string& urls) {
 
 }  // namespace
 
-Result<std::unique_ptr<Device>> open_through_daemon(const std::string& url,
+Result<std::unique_ptr<Device>> open_through_healthy_daemon(EventLoop& loop,
+                                                            const std::string& mountpoint) {
+  ASSIGN(const Json state, call_daemon(mountpoint, {{"command", "state"}}, longest_first_answer));
+  ASSIGN(const Json counters, field<Json>(state, "counters"));
+  ASSIGN(const double heartbeat_age, field<double>(counters, "heartbeat_age_seconds"));
+  // Each question for the array would keep one of the daemon's connections until the stall ends.
+  if (field<std::string>(state, "state") != "mounted" || heartbeat_age * 1s > oldest_heartbeat) {
+    return fail(Code::not_ready, "the daemon of {} is not reaching the array", mountpoint);
+  }
+  ASSIGN(MountEntry mount, find_mount(mountpoint));
+  auto device = std::make_unique<DaemonsDevice>(loop, std::move(mount), longest_read);
+  TRY(device->ask_info({{"command", "lun"}, {"ask_the_array", true}}, longest_first_answer));
+  return device;
+}
+
+Result<std::unique_ptr<Device>> open_through_daemon(EventLoop& loop, const std::string& url,
                                                     const std::string& mountpoint) {
   ASSIGN(const Json state, call_daemon(mountpoint, {{"command", "state"}}, patience));
   ASSIGN(const std::string daemons_url, field<std::string>(state, "url"));
@@ -118,7 +197,8 @@ Result<std::unique_ptr<Device>> open_through_daemon(const std::string& url,
                 "copy of its LUN; give that mountpoint, or use a machine with no mount",
                 mountpoint);
   }
-  auto device = std::make_unique<DaemonsDevice>(mountpoint);
+  ASSIGN(MountEntry mount, find_mount(mountpoint));
+  auto device = std::make_unique<DaemonsDevice>(loop, std::move(mount), std::nullopt);
   TRY(device->ask_info());
   return device;
 }

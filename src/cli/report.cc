@@ -21,7 +21,7 @@ void add_report_options(CLI::App& app, ReportOptions& options) {
 }
 
 Result<int> report_on(const Target& target, const ReportWork& work) {
-  return observe(target.url, std::bind_front(open_and_report, std::cref(work)));
+  return observe(target, std::bind_front(open_and_report, std::cref(work)));
 }
 
 Result<int> report_on(const std::string& target, const ReportWork& work) {

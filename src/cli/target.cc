@@ -85,12 +85,16 @@ Result<Target> resolve_target(const std::string& argument) {
   if (failed_with(state, Code::denied)) return fail(state.error());
   OpenOptions& login = login_options();
   login.is_daemon_down = !state;
-  if (!state) return Target{.url = mount.source, .daemon_problem = state.error().message};
+  if (!state)
+    return Target{.url = mount.source,
+                  .mountpoint = mount.mountpoint,
+                  .daemon_problem = state.error().message};
 
   if (login.initiator_name.empty()) login.initiator_name = state->value("initiator_name", "");
   if (login.chap_secret_file.empty()) login.chap_secret_file = state->value("chap_secret_file", "");
   login.device.shared_registrations |= state->value("shared_registrations", false);
-  return Target{.url = state->value("url", mount.source), .daemon = *state};
+  return Target{
+      .url = state->value("url", mount.source), .mountpoint = mount.mountpoint, .daemon = *state};
 }
 
 Task<Status> register_if_possible(Device& device, Key key) {
@@ -106,11 +110,13 @@ Result<int> with_device(const std::string& url, const ObserverWork& work) {
   return loop.run(open_and_run(loop, options_for(url), work));
 }
 
-Result<int> observe(const std::string& url, const ObserverWork& work) {
+namespace {
+
+Result<int> observe_with_a_key(const std::string& url, const ObserverWork& work) {
   EventLoop loop;
   OpenOptions options = options_for(url);
   options.read_only = true;
-  options.ask_daemon = std::bind_front(open_through_daemon, url);
+  options.ask_daemon = std::bind_front(open_through_daemon, std::ref(loop), url);
   options.device.key_owners = key_owners_for("");
   bool has_begun = false;
   const ObserverWork noted = [&](Runtime& runtime, Device& device) {
@@ -123,6 +129,32 @@ Result<int> observe(const std::string& url, const ObserverWork& work) {
   // The paths have a mounted host's key. That may be another machine's, and is the only sign of it.
   options.device.borrows_key = true;
   return loop.run(open_and_run(loop, options, registered));
+}
+
+// Empty if the daemon could not serve all of it.
+std::optional<Result<int>> observe_through(const std::string& mountpoint,
+                                           const ObserverWork& work) {
+  EventLoop loop;
+  const auto device = open_through_healthy_daemon(loop, mountpoint);
+  if (!device) return std::nullopt;
+  Result<int> result = loop.run(work(loop, **device));
+  if (failed_with(result, Code::not_ready)) return std::nullopt;
+  return result;
+}
+
+}  // namespace
+
+Result<int> observe(const Target& target, const ObserverWork& work) {
+  if (target.daemon) {
+    if (auto result = observe_through(target.mountpoint, work)) return *result;
+  }
+  Result<int> result = observe_with_a_key(target.url, work);
+  if (!failed_with(result, Code::no_space)) return result;
+  for (const MountEntry& mount : mounted_volumes()) {
+    if (!fmt::format(",{},", mount.source).contains(fmt::format(",{},", target.url))) continue;
+    if (auto served = observe_through(mount.mountpoint, work)) return *served;
+  }
+  return result;
 }
 
 Result<int> as_member(const std::string& url, const MemberWork& work) {

@@ -14,6 +14,7 @@ namespace atsfs::cli {
 
 struct Target {
   std::string url;
+  std::string mountpoint;  // if one was given
   // For a mountpoint whose daemon answered: {"host", "url", "mountpoint", "pid", "state" (mounted
   // or rejoining), "slot", "incarnation", "version", "rejoins", "last_fence", "paths": [{"name",
   // "usable", "state", "trouble", "in_use"}], "counters": {...}}.
@@ -31,12 +32,13 @@ std::string& this_host();
 
 Result<Target> resolve_target(const std::string& argument);
 
-// Runs `work` on a Device with a path identity and an observer's key of its own, so that no host's
-// registration is disturbed. The key is removed afterwards, also after SIGINT or SIGTERM. On a
-// kernel device that this machine has mounted, it reads under the daemon's key instead, and where
-// it can have no initiator name, through the daemon.
+// Runs `work`, which only reads, on the LUN as the target's daemon reads it. If there is none, or
+// it fails, `work` runs (again) on a Device with a path identity and an observer's key of its own,
+// so that no host's registration is disturbed. The key is removed afterwards, also after SIGINT or
+// SIGTERM. On a kernel device that this machine has mounted, it reads under the daemon's key
+// instead. Where it can have no initiator name or no key, it asks a daemon that has the same URL.
 using ObserverWork = std::function<Task<Result<int>>(Runtime&, Device&)>;
-Result<int> observe(const std::string& url, const ObserverWork& work);
+Result<int> observe(const Target& target, const ObserverWork& work);
 
 // A LUN under timed fencing may know nothing of keys, and then needs none.
 Task<Status> register_if_possible(Device& device, Key key);

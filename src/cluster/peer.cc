@@ -59,6 +59,11 @@ bool Peer::is_past_its_grace(Deadlines deadlines, Instant now) const {
   return is_live() && has_passed && unexplained_ticks * interval > grace / 2;
 }
 
+bool Peer::fell_silent_with(const Peer& other, Deadlines deadlines) const {
+  return slot != other.slot && is_live() && intact &&
+         std::chrono::abs(changed_at - other.changed_at) <= spread_of_one_failure(deadlines);
+}
+
 bool Peer::is_stale(Deadlines deadlines, Instant now) const {
   const bool is_past_the_window =
       watched_ticks * deadlines.beat_interval() > deadlines.stale_window;

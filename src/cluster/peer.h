@@ -18,6 +18,12 @@ namespace atsfs {
 enum class Punctuality { punctual, late, stalled };
 Punctuality judge_punctuality(bool succeeded, Duration lateness, Deadlines deadlines);
 
+// Hosts that die at one moment have had their last heartbeats up to one interval apart, and we see
+// each of those up to one interval later.
+inline Duration spread_of_one_failure(Deadlines deadlines) {
+  return deadlines.beat_interval() * 5 / 2;
+}
+
 struct Peer {
   SlotIndex slot;
   SlotRecord record;
@@ -40,6 +46,7 @@ struct Peer {
 
   void tick(Punctuality punctuality, bool follows_a_reset, Deadlines deadlines);
   bool is_past_its_grace(Deadlines deadlines, Instant now) const;
+  bool fell_silent_with(const Peer& other, Deadlines deadlines) const;
   bool is_stale(Deadlines deadlines, Instant now) const;
 };
 

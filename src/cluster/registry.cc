@@ -67,6 +67,19 @@ void Registry::need(Incarnation host) {
   if (on_need_) on_need_();
 }
 
+std::vector<Peer> Registry::silent_with(const Peer& silent) const {
+  std::vector<Peer> company;
+  std::ranges::copy_if(peers_, std::back_inserter(company), [&](const Peer& peer) {
+    return peer.incarnation() != session_.self() && peer.fell_silent_with(silent, deadlines());
+  });
+  return company;
+}
+
+void Registry::need_when_due(const Peer& as_seen) {
+  Peer& peer = peers_[as_seen.slot.value];
+  peer.is_needed |= peer.version == as_seen.version;
+}
+
 void Registry::on_need(std::function<void()> call) {
   ATSFS_ASSERT(!on_need_);
   on_need_ = std::move(call);

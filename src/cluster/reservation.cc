@@ -1,6 +1,7 @@
 #include "cluster/reservation.h"
 
 #include <map>
+#include <set>
 
 #include "base/hooks.h"
 
@@ -13,6 +14,15 @@ bool is_named(const Registry& registry, Key key) {
   return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
     return peer.record.key == key.value && !peer.record.is_reusable();
   });
+}
+
+// A host that is restarting has two slots, and one set of keys.
+size_t count_hosts(const Registry& registry) {
+  std::set<std::string_view> names;
+  for (const Peer& peer : registry.peers()) {
+    if (!peer.record.is_reusable()) names.insert(peer.record.name);
+  }
+  return names.size();
 }
 
 // `unnamed_since` is in the heartbeat's healthy time.
@@ -42,6 +52,7 @@ Task<> watch_reservation(HostSession& session, Registry& registry, Heartbeat& he
   ATSFS_ASSERT(session.self());  // so a slot names its own key, which it must never sweep
   std::map<Key, Duration> unnamed_since;
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
+    session.device().note_hosts(count_hosts(registry));
     // A joiner that finds every slot taken has to wait, so its time begins again.
     const bool spares_keys = !registry.has_free_slot() && guard("full_table_spares_keys");
     if (spares_keys) unnamed_since.clear();

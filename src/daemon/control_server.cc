@@ -39,6 +39,12 @@ Status ControlServer::listen(const std::filesystem::path& path) {
 
 Task<std::string> ControlServer::answer(std::string line) {
   Result<Json> result = co_await execute(Json::parse(line, nullptr, false));
+  if (result && result->is_binary()) {
+    const Json::binary_t& bytes = result->get_binary();
+    std::string text = to_line({{"result", {{"bytes", bytes.size()}}}});
+    text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    co_return text;
+  }
   co_return to_line(result
                         ? Json{{"result", *result}}
                         : Json{{"code", result.error().code}, {"error", result.error().message}});

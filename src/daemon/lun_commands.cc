@@ -1,14 +1,14 @@
 #include "daemon/lun_commands.h"
 
-#include <nettle/base64.h>
-
 #include "daemon/daemon.h"
 
 namespace atsfs {
 namespace {
 
-Task<Result<Json>> describe(Daemon* daemon, Json) {
-  const DeviceInfo& info = daemon->rejoiner().device().info();
+Task<Result<Json>> describe(Daemon* daemon, Json request) {
+  const std::shared_ptr<Device> device = daemon->rejoiner().share_device();
+  if (request.contains("ask_the_array")) CO_TRY(co_await device->refresh_info());
+  const DeviceInfo& info = device->info();
   co_return Json{{"sectors", info.sectors},         {"volatile_cache", info.volatile_cache},
                  {"zeroing", info.zeroing},         {"takes_unmap", info.takes_unmap},
                  {"is_thin", info.is_thin},         {"description", info.description},
@@ -32,9 +32,7 @@ Task<Result<Json>> read_sectors(Daemon* daemon, Json request) {
   const Status read = co_await device->read({first}, {&into, 1}, Lane::background);
   if (failed_with(read, Code::io)) co_return Json{{"unreadable", read.error().message}};
   CO_TRY(read);
-  std::string text(BASE64_ENCODE_RAW_LENGTH(bytes.size()), 0);
-  base64_encode_raw(text.data(), bytes.size(), bytes.data());
-  co_return Json{{"base64", std::move(text)}};
+  co_return Json::binary(std::move(bytes));
 }
 
 Task<Result<Json>> read_keys(Daemon* daemon, Json) {
@@ -50,7 +48,7 @@ Task<Result<Json>> read_keys(Daemon* daemon, Json) {
 
 void add_lun_commands(Daemon& daemon) {
   daemon.add_command("lun", std::bind_front(describe, &daemon));
-  daemon.add_command("lun-read", std::bind_front(read_sectors, &daemon));
+  daemon.add_command("lun-sectors", std::bind_front(read_sectors, &daemon));
   daemon.add_command("lun-keys", std::bind_front(read_keys, &daemon));
 }
 
@@ -66,21 +64,6 @@ Result<DeviceInfo> decode_device_info(const Json& answer) {
   ASSIGN(info.model, field<std::string>(answer, "model"));
   ASSIGN(info.fingerprint, field<uint64_t>(answer, "fingerprint"));
   return info;
-}
-
-Result<Bytes> decode_sectors(const Json& answer, uint64_t bytes) {
-  if (const auto why = field<std::string>(answer, "unreadable")) return fail(Code::io, "{}", *why);
-  ASSIGN(const std::string text, field<std::string>(answer, "base64"));
-  Bytes sectors(BASE64_DECODE_LENGTH(text.size()));
-  size_t length = sectors.size();
-  base64_decode_ctx decoder;
-  base64_decode_init(&decoder);
-  if (!base64_decode_update(&decoder, &length, sectors.data(), text.size(), text.data()) ||
-      length != bytes) {
-    return fail(Code::invalid, "the daemon's answer is garbled; restart it");
-  }
-  sectors.resize(length);
-  return sectors;
 }
 
 }  // namespace atsfs

@@ -71,6 +71,8 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity)
             "Paths to the LUN that work"),
       level("standby_paths", std::ranges::count(paths, "standby", &PathState::state),
             "Paths to a port that the array keeps on standby"),
+      level("spare_paths", std::ranges::count(paths, "spare", &PathState::state),
+            "Paths that have no key until another path fails"),
   };
 }
 

@@ -88,7 +88,7 @@ struct PathState {
   bool usable = false;
   size_t sessions = 0;                // that are up
   std::vector<std::string> refusals;  // why extra ones are done without
-  std::string state = "down";         // or its port's: see PortState
+  std::string state = "down";         // or "spare", or its port's: see PortState
   std::string trouble;                // why it is avoided, if it is: see Trouble
   bool is_in_use = false;             // it is among those of the best rank
   bool is_gone = false;               // the kernel has removed it, and no other has come instead
@@ -172,6 +172,9 @@ class Device {
   virtual Task<Status> unregister_key() = 0;
   virtual Task<Result<std::vector<Key>>> registered_keys() = 0;  // sorted, each once
 
+  // So many hosts have the volume mounted. This one keeps to its share of the LUN's keys.
+  virtual void note_hosts(size_t) {}
+
   // Exclusive Access, All Registrants. A reservation of any other type is Code::unsupported.
   virtual Task<Result<bool>> is_reserved() = 0;
   virtual Task<Status> reserve() = 0;
@@ -187,7 +190,7 @@ class Device {
   virtual void trust_preemption_on(uint64_t fingerprint) = 0;
   // LOGICAL UNIT RESET: when it returns, every command that the array had accepted has ended.
   virtual Task<Status> reset(IsWanted is_wanted = {}) = 0;
-  // A sector, the same for all hosts, through which those that lose a path together share a reset.
+  // A sector, the same for all hosts, through which those that need a reset together share one.
   virtual void share_resets_at(Sector) {}
 
   // A host's slot names the paths that a recoverer must drain. Each write of the slot carries what

@@ -182,8 +182,8 @@ TEST(Leaving, WhoeverComesBackDoesNotTryEveryHostsKey) {
   cluster.world.run(leaver.close());
   const uint64_t before = cluster.count("alpha", Operation::reserve_out);
   ASSERT_TRUE(cluster.mount("alpha", 1));
-  // A refusal, the registration, its confirmation, and the reservation.
-  EXPECT_EQ(cluster.count("alpha", Operation::reserve_out) - before, 4);
+  // A refusal, the registration, and the reservation.
+  EXPECT_EQ(cluster.count("alpha", Operation::reserve_out) - before, 3);
 }
 
 TEST(Leaving, AJoinerThatHasNoSlotYetKeepsItsKeys) {

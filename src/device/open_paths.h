@@ -22,9 +22,15 @@ struct KeyOwners {
   std::function<std::map<Key, std::string>(std::span<const uint8_t> table)> names_in;
 };
 
+// Long enough for hosts that are mounted to take over the dead ones whose keys fill the LUN.
+inline constexpr Duration hosts_wait_for_room = 45s;
+
 struct DeviceOptions {
   // How long a path may hold commands without answering any, while another path could take them.
   Duration failover_after = 4s;
+  // How many keys the LUN is taken to hold. NetApp ONTAP has this limit. See paths/key_budget.h.
+  size_t max_keys = 182;
+  Duration wait_for_room{};  // in register_key(), if the LUN holds no more
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
   // It removes no key of another, and so can take its own away without ending the reservation.

@@ -92,7 +92,7 @@ Task<Status> ScsiDevice::refresh_info() {
 
 Task<Status> ScsiDevice::register_key(Key key) {
   if (options_.on_registering) options_.on_registering(key);
-  co_return options_.borrows_key ? ok() : co_await join_lun(paths_, key);
+  co_return options_.borrows_key ? ok() : co_await join_lun(paths_, key, options_.wait_for_room);
 }
 
 Task<Result<std::vector<Key>>> ScsiDevice::registered_keys() {

@@ -56,8 +56,9 @@ class ScsiDevice final : public Device {
   }
   void trust_preemption_on(uint64_t fingerprint) override { lun_.trust_preemption_on(fingerprint); }
   Task<Status> reset(IsWanted is_wanted = {}) override {
-    return paths_.resetter().reset(std::move(is_wanted));
+    return paths_.reset_board().await_reset({}, std::move(is_wanted));
   }
+  void note_hosts(size_t hosts) override { paths_.key_budget().note_hosts(hosts); }
   void share_resets_at(Sector sector) override { paths_.reset_board().place_at(sector); }
 
   PathBits propose_paths() override { return paths_.announcement().propose_paths(); }

@@ -121,6 +121,41 @@ TEST(SharedReset, ItsEndIsToldAlthoughTheArrayIsBusyJustThen) {
   EXPECT_EQ(hosts.resets(), 1);
 }
 
+TEST(SharedReset, ItsLeaderNeedsNoLoginToTellOfItsEnd) {
+  expect_guarded("resetter_keeps_its_session", [] {
+    DeviceRig rig({.service_delay = {30ms, 30ms}});
+    Device& device = rig.join("alpha", DeviceRig::key_of(1));
+    const san::SessionId last_login = rig.array.newest_session();
+    rig.array.inject({hold_in_fabric, {.operations = {Operation::management}}, 20ms});
+    const auto reset = rig.start(device.reset());
+    EXPECT_TRUE(rig.write(device, 5, 1));
+    EXPECT_TRUE(has_succeeded(reset));
+    return rig.array.newest_session() == last_login;
+  });
+}
+
+// The victims' writes are inside the array, where only a reset ends them.
+TEST(SharedReset, TakeoversShareOneThatFollowsBothPreemptions) {
+  for (const Duration gap : {0ms, 100ms, 250ms, 600ms, 1500ms}) {
+    Hosts hosts;
+    std::vector<Pending<Result<Preemption>>> takeovers;
+    hosts.array.inject({hold_reply, {.operations = {Operation::management}}, 1s});
+    for (const auto& [name, recoverer] : hosts.devices) {
+      const Key key = DeviceRig::key_of(10 + takeovers.size());
+      Device& victim = hosts.join("victim-of-" + name, key);
+      hosts.hold_next(Operation::write, hold_inside, "victim-of-" + name);
+      hosts.start(DeviceRig::fill(victim, {{100}, 1}, 1));
+      victim.abandon("it has died");
+      takeovers.push_back(hosts.start(recoverer->preempt(key, 1)));
+      hosts.world.run_for(gap);
+    }
+    hosts.world.run_for(3s);
+    for (const auto& takeover : takeovers) EXPECT_EQ(*takeover, Preemption::drained);
+    EXPECT_TRUE(hosts.array.held().empty()) << gap.count();
+    EXPECT_EQ(hosts.resets(), gap <= 100ms ? 1 : 2) << gap.count();
+  }
+}
+
 TEST(SharedReset, ABoardThatIsSpoiltOrUnreadableStopsNobody) {
   for (const bool is_readable : {true, false}) {
     Hosts hosts;

@@ -47,6 +47,8 @@ Result<std::string> exchange(const MountEntry& mount, const std::string& questio
               where, error.message());
 }
 
+}  // namespace
+
 Result<Json> parse_answer(const std::string& line) {
   Json answer = Json::parse(line, nullptr, false);
   if (answer.contains("result")) return std::move(answer["result"]);
@@ -54,8 +56,6 @@ Result<Json> parse_answer(const std::string& line) {
   ASSIGN(std::string message, field<std::string>(answer, "error"));
   return fail(Error{code, message});
 }
-
-}  // namespace
 
 std::string to_line(const Json& message) {
   return message.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';

@@ -1,5 +1,6 @@
 // How commands reach a running daemon. Each connection to its socket carries one line of JSON,
 // {"command": NAME, ...}, and one back: {"result": ...} or {"code": NUMBER, "error": MESSAGE}.
+// A result of raw bytes is announced as {"bytes": COUNT}, and they follow the line.
 // Only root and the daemon's owner are served.
 #pragma once
 
@@ -29,6 +30,7 @@ Result<T> field(const Json& request, const char* name) {
 }
 
 std::string to_line(const Json& message);
+Result<Json> parse_answer(const std::string& line);
 
 // Asks the daemon that serves `path`, which is a mountpoint or anything below one. It blocks.
 // A file is named to the daemon by its inode number; see file_at().

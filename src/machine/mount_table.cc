@@ -132,6 +132,14 @@ Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::
   return control;
 }
 
+std::vector<MountEntry> mounted_volumes() {
+  std::vector<MountEntry> mounts;
+  for (const MountRow& row : read_table()) {
+    if (row.kind == volume) mounts.push_back(row.entry);
+  }
+  return mounts;
+}
+
 bool detach(const fs::path& mountpoint) {
   if (geteuid() == 0) return umount2(mountpoint.c_str(), MNT_DETACH) == 0;
   const char* words[] = {"fusermount3", "-uz", "--", mountpoint.c_str(), nullptr};

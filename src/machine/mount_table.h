@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
@@ -47,6 +48,7 @@ MountRow mount_holding(const std::filesystem::path& path);
 Result<MountEntry> find_mount(const std::filesystem::path& path);
 // The one that is mounted on `mountpoint` itself.
 std::optional<MountEntry> mount_on(const std::filesystem::path& mountpoint);
+std::vector<MountEntry> mounted_volumes();
 // Unmounts, even if files are open.
 bool detach(const std::filesystem::path& mountpoint);
 

@@ -1,10 +1,12 @@
 #include "volume/attach.h"
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
 #include "claim/fencing.h"
+#include "device/paths/path_keys.h"
 
 namespace atsfs {
 namespace {
@@ -23,6 +25,10 @@ bool may_stand_in(const VolumeDescription& copy, const VolumeOutline& last) {
 }
 
 }  // namespace
+
+Key new_key_for(std::string_view host_name, uint64_t random) {
+  return make_hosts_key(XXH3_64bits(host_name.data(), host_name.size()), random);
+}
 
 Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last) {
   if (device.info().sectors <= superblock_copy_address.value) {

@@ -6,6 +6,9 @@
 
 namespace atsfs {
 
+// The key for a new life of that host.
+Key new_key_for(std::string_view host_name, uint64_t random);
+
 // The superblock, checked against the size of the LUN. A restarted daemon knows the `last` that its
 // predecessor ran with, and so may go on from a copy that agrees, as that one would have gone on.
 Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last = {});

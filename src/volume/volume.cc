@@ -137,7 +137,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
     co_return fail(Code::invalid, "a host name must have 1 to {} bytes", max_host_name_bytes);
   }
   const HostIdentity identity{options.host_name, options.machine_id,
-                              make_key(KeyKind::host, runtime.random()), options.version};
+                              new_key_for(options.host_name, runtime.random()), options.version};
   auto description =
       co_await attach(device, identity.key, options.restore_reservation, options.last_outline);
   Status allowed = description ? ok() : fail(description.error());

@@ -23,6 +23,7 @@ def run_benchmark(*arguments):
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "host,storm-busy,storm-cold,storm-volatile,checkpoints",
         "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs",
+        "few-keys,many-deaths,power-cut,controller,restart-all",
         "fleet,failures,handoff,restart,mount",
         "storm,storm-failing,one-image --front-ends file",
     ],

@@ -126,6 +126,14 @@ void draw_paths(ClusterOptions& options) {
   options.device.shared_registrations = true;
 }
 
+void draw_share_of_keys(ClusterOptions& options) {
+  if (!has_few_keys(options.seed)) return;
+  Dice dice(options.seed * 13 + 6);
+  options.paths = dice.pick({2, 3, 4, 4});
+  options.device.max_keys = options.hosts * dice.between(2, 5);
+  options.qualified = dice.one_in(3);
+}
+
 // After a reset, the last of the cluster's sessions is back in 0.9 s.
 void draw_login_time(ClusterOptions& options) {
   if (!Dice(options.seed * 7 + 3).one_in(4)) return;
@@ -183,6 +191,7 @@ RunSummary run_seed(uint64_t seed, RunOptions options) {
   Dice dice(~seed);
   bool is_tight = dice.one_in(3);
   ClusterOptions drawn = draw_cluster(seed, dice, is_tight);
+  draw_share_of_keys(drawn);
   if (!options.without_workers) draw_workers(drawn);
   draw_paths(drawn);
   draw_login_time(drawn);

@@ -35,6 +35,9 @@ constexpr bool has_reserve(uint64_t seed) { return seed % 100'000'000 / 10'000'0
 // In the last tenth of each hundred million, files have snapshots.
 constexpr bool has_snapshots(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 9; }
 
+// In the seventh, hosts have more sessions than their share of keys, and seldom a verdict.
+constexpr bool has_few_keys(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 6; }
+
 struct RunSummary {
   size_t hosts = 0;
   Duration simulated{};

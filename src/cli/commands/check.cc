@@ -168,7 +168,7 @@ Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& devic
 Result<int> run(const Options& options) {
   ASSIGN(const Target target, resolve_target(options.target));
   if (options.repair) return with_device(target.url, std::bind_front(repair, options));
-  return observe(target.url, std::bind_front(only_check, options));
+  return observe(target, std::bind_front(only_check, options));
 }
 
 Action define(CLI::App& app) {

@@ -45,6 +45,7 @@ struct Options {
                      .version = version_and_commit()};
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
   size_t sessions = default_sessions;
+  size_t max_keys = DeviceOptions().max_keys;
   std::optional<size_t> workers;
   bool eager_workers = false;
   Duration wait_for_lun{};
@@ -245,6 +246,8 @@ Status run_daemon(Options options, Startup& startup, DaemonLog& log) {
   daemon.mount.last_outline = mount->volume_outline();
   daemon.mount.save_outline = [&](VolumeOutline outline) { mount->volume_outline() = outline; };
   daemon.device.sessions = options.sessions;
+  daemon.device.device.max_keys = options.max_keys;
+  daemon.device.device.wait_for_room = hosts_wait_for_room;
   daemon.workers = options.workers;
   if (options.eager_workers) daemon.use_of_workers = WorkerPool::Use::always;
   daemon.mount.machine_id = lock->machine_id();
@@ -316,6 +319,10 @@ Action define(CLI::App& app) {
          "iSCSI sessions in all. Each path has one in any case, and each can carry a worker (4)")
       ->check(CLI::Range(size_t(1), max_paths))
       ->envname("ATSFS_SESSIONS");
+  app.add_option("--max-keys", options->max_keys,
+                 "How many reservation keys the LUN holds. Each host keeps to an equal share (182)")
+      ->check(CLI::Range(2, 8190))
+      ->envname("ATSFS_MAX_KEYS");
   app.add_option("--workers", options->workers,
                  "The most threads for busy guests (one for every four cores, up to one less than "
                  "the sessions, or to 8 on a kernel device)");

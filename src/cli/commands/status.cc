@@ -74,7 +74,7 @@ void warn_of_daemon(const Target& target, std::vector<Warning>& warnings) {
            fmt::format("this host's path {} has been {}, and is avoided", name, trouble),
            "check its cables, its switch and the array's port"});
     }
-    if (path.value("usable", true) || state == "standby") continue;
+    if (path.value("usable", true) || state == "standby" || state == "spare") continue;
     warnings.push_back({Health::warning, "path_down",
                         fmt::format("this host's path {} is {}", name, state),
                         "check the network and the array's port"});

@@ -36,13 +36,17 @@ bool Link::is_parked() const {
   return state_ == State::down && !is_active(port.state) && path_->is_connected() && !last_attempt_;
 }
 
+bool Link::is_idle() const {
+  return traffic.outstanding == 0 && (!sharing.loan || sharing.loan->is_idle());
+}
+
 bool Link::is_reset_in_kernel() const {
   return own_reset.is_under_way() && !path_->can_end_commands();
 }
 
 bool Link::is_fit_for(Standing needed) const {
   if (is_reset_in_kernel()) return false;
-  return rank() != Rank::closed && own_reset.stage != OwnReset::Stage::awaiting_quiet &&
+  return rank() != Rank::closed && own_reset.stage != OwnReset::Stage::quiet &&
          traffic.waiting_for_quiet == 0 && key.suffices_for(needed);
 }
 
@@ -64,6 +68,7 @@ void Link::put_to_use() {
   last_attempt_ = ok();
   has_failed_ = false;
   traffic.silent_ticks = 0;
+  reset_in_ = std::min(reset_in_, LoginNumber{session_.value - 1});
   trial = Trial::none;
 }
 
@@ -84,6 +89,21 @@ void Link::take_out_of_use() {
 }
 
 void Link::give_up() { state_ = is_usable() ? State::leaving : State::unwanted; }
+
+void Link::make_spare() {
+  ATSFS_ASSERT(state_ == State::unwanted || state_ == State::down || state_ == State::usable);
+  state_ = State::spare;
+  may_outlive_a_reset = false;
+  key.lose();
+  note_dead_through(session_);
+}
+
+void Link::wake() {
+  ATSFS_ASSERT(state_ == State::spare);
+  state_ = State::down;
+  last_attempt_ = ok();
+  has_failed_ = false;
+}
 
 bool Link::can_be_vacated() const {
   return state_ == State::down && path_->is_gone() && !key.is_established() &&

@@ -10,6 +10,8 @@
 //   usable      give_up()          leaving     it may still remove its own key
 //   leaving     take_out_of_use()  unwanted
 //   down, coming_up: give_up()     unwanted    the array refuses it, or the host is leaving
+//   unwanted, down, usable: make_spare()  spare   it is idle, and beyond the host's share of keys
+//   spare       wake()             down        the share has grown, or another path has failed
 //   down        vacate()           vacant      its path is gone, with its key and its commands
 //   down        turn_away()        vacant      its path is new, and seems to lead to a copy
 //   vacant      take_in()          down        a new path has turned up
@@ -58,6 +60,9 @@ class PathKey {
   LoginNumber checked_in;         // the last session that has looked after it
   uint64_t replaced = 0;          // an earlier Device's key, whose commands may not all be dead yet
   uint32_t preemptions_in_doubt = 0;  // by this host; each may explain the key's absence
+  // The LUN had no room for it while it listed so many keys. That is believed until `full_until`.
+  size_t full_at = 0;
+  Instant full_until = Instant::min();
 
  private:
   Standing standing_ = Standing::keyless;
@@ -88,7 +93,8 @@ struct Port {
 
 // The Resetter's. It has one reset under way at a time.
 struct OwnReset {
-  enum class Stage : uint8_t { none, awaiting_quiet, sent };
+  // The link takes no command just before the reset and during it, unless that is slow.
+  enum class Stage : uint8_t { none, quiet, slow };
 
   bool is_under_way() const { return stage != Stage::none; }
 
@@ -110,7 +116,7 @@ struct WorkersUse {
 
 class Link {
  public:
-  enum class State : uint8_t { unwanted, down, coming_up, usable, leaving, vacant };
+  enum class State : uint8_t { unwanted, down, coming_up, usable, leaving, spare, vacant };
 
   // It begins down or unwanted.
   Link(std::unique_ptr<Path> path, size_t index, State state);
@@ -128,6 +134,7 @@ class Link {
   bool is_parked() const;
   Rank rank() const { return is_usable() ? rank_of(port.state, conduct.trouble()) : Rank::closed; }
   bool is_answering() const { return rank() != Rank::closed && traffic.silent_ticks == 0; }
+  bool is_idle() const;  // neither the core nor a worker has a command there
   bool is_gone() const { return state_ == State::vacant || path_->is_gone(); }
   // The kernel sends nothing else through that adapter meanwhile, and gives the reset up by itself.
   bool is_reset_in_kernel() const;
@@ -141,6 +148,8 @@ class Link {
   // These two leave a link as it is in a state that the table does not name.
   void take_out_of_use();
   void give_up();
+  void make_spare();
+  void wake();
   bool can_be_vacated() const;
   void vacate();
   void turn_away();
@@ -149,6 +158,7 @@ class Link {
   uint64_t attempts() const { return attempts_; }  // that have succeeded or failed
   const Status& last_attempt() const { return last_attempt_; }
   bool was_refused() const;  // the array has answered its last attempt, and said no
+  bool lacks_room() const { return failed_with(last_attempt_, Code::no_space); }  // for its key
 
   // Since it was last put to use, it has been silent or has not come up, while another worked.
   bool has_failed() const { return has_failed_; }
@@ -175,6 +185,8 @@ class Link {
   Traffic traffic;
   OwnReset own_reset;
   WorkersUse sharing;
+  // A reset has taken it out of use, and it keeps its session if its commands are all answered.
+  bool may_outlive_a_reset = false;
   Duration login_patience = login_limit;
   // A path that the operator has added, until its first use. It has carried nothing of the host's.
   enum class Trial : uint8_t { none, pending, failed } trial = Trial::none;

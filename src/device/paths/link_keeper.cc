@@ -12,6 +12,7 @@ namespace atsfs {
 namespace {
 
 constexpr Duration open_limit = 10s;
+constexpr Duration wait_for_aborted_commands = 200ms;
 constexpr Duration first_retry = 20ms, slowest_retry = 500ms;
 constexpr Duration slowest_retry_of_new_extra = 1min, longest_rest = 20s;
 // An array may refuse a session by hanging up, or by silence, while its port serves another.
@@ -122,7 +123,8 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       co_await follow_port(runtime_, links_, link);
       pause = first_retry;
     }
-    link.path().disconnect();
+    const bool waits_for_room = link.lacks_room() && link.is_wanted() && !is_new_extra;
+    if (!waits_for_room) link.path().disconnect();
     if (!link.is_wanted()) continue;
     snubs = links_.all()[links_.path_of(link)].is_answering() && !was_parked ? snubs + 1 : 0;
     if (is_refused_for_good(link, is_new_extra, snubs)) {
@@ -168,9 +170,26 @@ void LinkKeeper::do_without(Link& link) {
                path_error(link).message);
 }
 
+// An array may end commands in silence, and then only a login ends the doubt about them.
+Task<bool> LinkKeeper::outlive_reset(Link& link) {
+  constexpr Duration step = 2ms;
+  for (Duration waited{};
+       waited < wait_for_aborted_commands && !link.is_idle() && link.path().is_connected();
+       waited += step) {
+    co_await links_.pause(step);
+  }
+  link.may_outlive_a_reset = false;
+  if (!link.is_idle() && guard("unanswered_command_needs_a_login")) link.path().disconnect();
+  co_return link.path().is_connected();
+}
+
 Task<Status> LinkKeeper::bring_up(Link& link) {
-  if (!link.path().is_connected()) CO_TRY(co_await log_in(link));
-  if (registration_.key()) CO_TRY(co_await registration_.establish(link));
+  bool is_kept = false;
+  if (link.may_outlive_a_reset) is_kept = co_await outlive_reset(link);
+  const bool is_new = !link.path().is_connected();
+  if (is_new) CO_TRY(co_await log_in(link));
+  if (is_new || is_kept) CO_TRY(co_await greet(link));
+  if (registration_.key()) CO_TRY(co_await registration_.establish(link, is_kept && !is_new));
   // Nothing is to be learnt from a copy.
   if (link.trial == Link::Trial::pending) CO_TRY(co_await check_rollback_mark(link));
   // After the registration, since a reservation hides the cache mode from strangers.
@@ -210,7 +229,10 @@ Task<Status> LinkKeeper::log_in(Link& link) {
   link.login_patience = login_limit;
   link.note_login(links_.tick());
   links_.changed().notify_all();
+  co_return ok();
+}
 
+Task<Status> LinkKeeper::greet(Link& link) {
   const Reply reply = co_await hear_notices(link);
   if (const auto state = scsi::refusing_state(reply)) {
     links_.set_port_state(link, *state);

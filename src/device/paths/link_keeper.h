@@ -4,6 +4,7 @@
 // Invariants:
 // - Once there is a key, a path is put to use only when it is established.
 // - A session whose port is not active is kept, and no login is tried there until it is.
+// - A session outlives a reset only if every command that it had has been answered.
 // - An extra session that is refused before it ever had a key is not asked for again, so a host
 //   never takes a place that another has lost for a moment.
 #pragma once
@@ -34,7 +35,9 @@ class LinkKeeper {
   void do_without(Link& link);
   Task<Status> check_rollback_mark(Link& link);
   Task<Status> look_for_a_cache(Link& link);
+  Task<bool> outlive_reset(Link& link);  // whether the session is kept
   Task<Status> log_in(Link& link);
+  Task<Status> greet(Link& link);
   Task<Status> end_old_sessions(Link& link);
   Task<Reply> hear_notices(Link& link);
 

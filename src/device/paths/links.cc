@@ -85,6 +85,10 @@ std::vector<PathState> Links::states() const {
     state.sessions += is_up;
     state.is_in_use |= is_up && is_among_best(link);
     if (is_up || link.is_parked()) state.state = name_of(link.port.state);
+    if (link.state() == Link::State::spare) {
+      if (!is_extra(link) && state.sessions == 0) state.state = "spare";
+      continue;
+    }
     if (state.trouble.empty()) state.trouble = name_of(link.conduct.trouble());
     if (is_extra(link) && state.usable && link.key.registrations() == 0 && !link.last_attempt()) {
       state.refusals.push_back(link.last_attempt().error().message);
@@ -144,8 +148,6 @@ Task<> Links::wait_for_stragglers(std::vector<uint64_t> attempts_before) {
   }
 }
 
-// To preempt the holder of its reservation, Linux LIO aborts the sender's own commands too. It then
-// waits for their acknowledgement in the thread that would have to read it, for ever.
 Task<> Links::wait_for_quiet(Link& link) {
   constexpr int max_waits = 2000;
   auto is_busy = [&] {
@@ -162,6 +164,8 @@ Task<> Links::wait_for_quiet(Link& link) {
 
 Task<Reply> Links::execute(Link& link, const Command& command, Runtime* worker) {
   LoginNumber session = link.session();
+  // To preempt the holder of its reservation, Linux LIO aborts the sender's own commands too. It
+  // then waits for their acknowledgement in the thread that would have to read it, for ever.
   if (aborts_commands(command) && lun_.is_linux_lio() && guard("lio_is_preempted_in_quiet")) {
     co_await wait_for_quiet(link);
     if (!link.is_usable() || link.session() != session) co_return {Outcome::lost};
@@ -231,8 +235,10 @@ void Links::heed(Link& link, LoginNumber session, const Reply& reply) {
   if (link.own_reset.is_under_way() && scsi::is_reset_notice(reply)) {
     // Logging in now would lose the reset's reply, and a slow reset would be sent for ever.
     link.own_reset.is_notice_deferred = true;
+  } else if (scsi::is_reset_notice(reply)) {
+    recheck_after_reset(link, session, scsi::to_status(reply, "use it").error().message);
   } else if (scsi::remedy_for(reply) == scsi::Remedy::reconnect) {
-    // A reset or a preemption may have ended other commands in silence. A login ends the doubt.
+    // A preemption may have ended other commands in silence. A login ends the doubt.
     reached("path_met_notice");
     drop(link, session, scsi::to_status(reply, "use it").error().message);
   }
@@ -290,6 +296,29 @@ void Links::put_away(Link& link) {
   link.path().disconnect();
 }
 
+void Links::make_spare(Link& link) {
+  link.make_spare();
+  link.sharing.recall_loan();
+  link.path().disconnect();
+  changed_.notify_all();
+}
+
+void Links::wake(Link& link) {
+  link.wake();
+  changed_.notify_all();
+}
+
+Duration Links::login_time() const {
+  constexpr Duration least_memory = 45s;
+  const bool is_recent = runtime_.now() - login_timed_at_ < least_memory + 2 * login_time_;
+  return is_recent ? login_time_ : 0s;
+}
+
+void Links::note_login_time(Duration took) {
+  login_time_ = took;
+  login_timed_at_ = runtime_.now();
+}
+
 bool Links::is_any_usable() const { return std::ranges::any_of(links_, &Link::is_usable); }
 
 Disturbances Links::disturbances() {
@@ -328,9 +357,12 @@ void Links::drop(Link& link, LoginNumber session, std::string_view why) {
   if (link.session() != session || logging_in) return;
   link.sharing.recall_loan();
   link.path().disconnect();
-  if (!link.is_usable()) return;
+  if (link.is_usable()) take_out_of_use(link, why);
+}
+
+void Links::take_out_of_use(Link& link, std::string_view why) {
   link.take_out_of_use();
-  const bool was_reset = link.reset_in() == session;
+  const bool was_reset = link.reset_in() == link.session();
   if (is_outage(was_reset)) {
     ++outages_;
     // So it was the array that had failed, and we were only slow to learn that here.
@@ -342,6 +374,19 @@ void Links::drop(Link& link, LoginNumber session, std::string_view why) {
               link.path().name(), why);
   suspect_lost_cache();
   changed_.notify_all();
+}
+
+void Links::recheck_after_reset(Link& link, LoginNumber session, std::string_view why) {
+  // The kernel may have logged in anew without telling us.
+  const bool is_same_session =
+      link.session() == session && link.path().is_connected() && link.path().can_end_commands();
+  const bool was_in_use = link.state() == Link::State::usable || link.may_outlive_a_reset;
+  if (!is_same_session || !was_in_use || !guard("session_outlives_a_reset")) {
+    return drop(link, session, why);
+  }
+  if (std::exchange(link.may_outlive_a_reset, true)) return;
+  link.sharing.recall_loan();
+  take_out_of_use(link, why);
 }
 
 Status Links::end_or_fail_trial(Link& link, std::string_view reason) {

@@ -57,6 +57,8 @@ class Links {
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
+  // Gives the link no new command until it has none, or for 2 s.
+  Task<> wait_for_quiet(Link& link);
   Task<Reply> execute(Link& link, const Command& command, Runtime* worker = nullptr);
   // For a command that a worker has sent; execute() does it by itself.
   void note_reply(Link& link, LoginNumber session, const Reply& reply);
@@ -64,9 +66,9 @@ class Links {
   bool is_any_usable() const;
   // How often the last usable session has been lost, other than to a reset.
   uint64_t outages() const { return outages_; }
-  // How long the array took to accept or refuse the last login.
-  Duration login_time() const { return login_time_; }
-  void note_login_time(Duration took) { login_time_ = took; }
+  // How long the array took to accept or refuse the last login, or 0 if that was long ago.
+  Duration login_time() const;
+  void note_login_time(Duration took);
 
   Disturbances disturbances();  // so far
   void suspect_lost_cache() { ++disturbances_.losses; }
@@ -74,9 +76,14 @@ class Links {
   void note_reset(Link& link, LoginNumber session);  // by anyone, and heard of there
   void set_port_state(Link& link, PortState state);
   void put_to_use(Link& link);
-  void put_away(Link& link);  // for good, by a host that has nothing more to write
+  void put_away(Link& link);    // for good, by a host that has nothing more to write
+  void make_spare(Link& link);  // none of its changes can still land
+  void wake(Link& link);
   // Does nothing if the path has gone on to a later session.
   void drop(Link& link, LoginNumber session, std::string_view why);
+  // As drop(), for a session that has heard of a reset. It stays logged in if it can, while the
+  // LinkKeeper finds out what the reset has changed.
+  void recheck_after_reset(Link& link, LoginNumber session, std::string_view why);
 
   void end(std::string reason);  // for good: every call then fails with Code::fenced
   // As end(), for what `link` has shown. But one on trial may lead to a copy of the LUN, and then
@@ -95,10 +102,10 @@ class Links {
   void advance_tick();
 
  private:
-  Task<> wait_for_quiet(Link& link);
   void heed(Link& link, LoginNumber session, const Reply& reply);
   void heed_workers_notice(Link& link);
   void note_news_of_ports();
+  void take_out_of_use(Link& link, std::string_view why);
   void begin_afresh(Link& link);
   size_t present_paths() const;
   bool is_outage(bool was_reset) const;
@@ -114,6 +121,7 @@ class Links {
   size_t next_link_ = 0;
   uint64_t tick_ = 1, outages_ = 0;
   Duration login_time_{};
+  Instant login_timed_at_{};
   std::optional<Error> ended_;
   Signal changed_{runtime_}, ending_{runtime_};
 };

@@ -2,6 +2,8 @@
 // paths alone. The low byte holds the number that the path has for it.
 #pragma once
 
+#include <bit>
+
 #include "device/device.h"
 
 namespace atsfs {
@@ -18,6 +20,22 @@ constexpr bool is_atsfs_key(uint64_t key) {
 }
 
 constexpr bool is_leavers_key(uint64_t key) { return is_atsfs_key(key) && uint8_t(key) == 0xFF; }
+
+// A host's key has 16 bits of a hash of its name, by which its next life finds it among the others.
+// That is only a hint. Zero says nothing.
+inline constexpr uint64_t name_bits_of_a_key = 0x00FF'FF00'0000'0000;
+
+constexpr Key make_hosts_key(uint64_t hash_of_name, uint64_t random) {
+  const uint64_t name_bits = (1 + hash_of_name % 0xFFFF) << std::countr_zero(name_bits_of_a_key);
+  return make_key(KeyKind::host, name_bits | (random & ~name_bits_of_a_key));
+}
+
+// Whether `other` is likely to be from an earlier life of the host that has `own`.
+constexpr bool is_namesakes_key(uint64_t other, Key own) {
+  const uint64_t name_bits = own.value & name_bits_of_a_key;
+  return is_kind({other}, KeyKind::host) && !is_leavers_key(other) && name_bits != 0 &&
+         (other & name_bits_of_a_key) == name_bits && other >> 8 != own.value >> 8;
+}
 
 // Keys of other software stand for themselves.
 constexpr Key owner_of(uint64_t key) { return {is_atsfs_key(key) ? key & ~uint64_t(0xFF) : key}; }

@@ -58,7 +58,14 @@ PathSet::PathSet(Runtime& runtime, Sessions sessions, KnownLun& lun, const Devic
       registration_(runtime, links_, shared_keys_),
       resetter_(runtime, links_, lun),
       keeper_(runtime, links_, lun, registration_),
-      watch_(runtime, links_, tasks_, options.failover_after) {
+      watch_(runtime, links_, tasks_, options.failover_after),
+      key_budget_(runtime, links_, options,
+                  {.has_lost_changes = std::bind_front(&PathSet::has_lost_changes, this),
+                   .remove_key =
+                       [this](Link& link) {
+                         tasks_.spawn(remove_idle_key(link, registration_.key_of(link)));
+                       }}),
+      borrows_key_(options.borrows_key) {
   for (Runtime* worker : workers_) channels_.emplace_back(*worker);
   for (Link& link : links_.all()) offer_to_workers(link);
 }
@@ -90,6 +97,7 @@ bool PathSet::has_session(ThreadId worker) {
 Task<Status> PathSet::open() {
   for (Link& link : links_.all()) tasks_.spawn(keeper_.keep_usable(link));
   tasks_.spawn(watch_.run());
+  tasks_.spawn(key_budget_.run());
   CO_TRY(co_await keeper_.wait_until_open());
   if (source_) tasks_.spawn(follow_source());
   co_return ok();
@@ -98,6 +106,11 @@ Task<Status> PathSet::open() {
 Task<> PathSet::join() {
   if (source_) source_->stop();
   (void)co_await tasks_.join();
+}
+
+void PathSet::take_no_more_paths() {
+  is_leaving_ = true;
+  key_budget_.stop();
 }
 
 Status PathSet::add(std::unique_ptr<Path> path, Link::Trial trial) {
@@ -132,8 +145,7 @@ Task<> PathSet::follow_source() {
 // Its key would take a place on the array for good, and its link one of ours.
 void PathSet::part_with(Link& gone) {
   // A worker may have yet to say what it has lost.
-  const bool may_have_lost_changes = !gone.is_dead(burying_[gone.index()]) ||
-                                     gone.traffic.outstanding > 0 ||
+  const bool may_have_lost_changes = has_lost_changes(gone) || gone.traffic.outstanding > 0 ||
                                      (gone.sharing.loan && gone.has_live_changes());
   if (may_have_lost_changes && guard("removed_path_is_buried")) {
     return start_burying(gone, gone.session());
@@ -160,7 +172,8 @@ void PathSet::part_with(Link& gone) {
 Task<> PathSet::remove_idle_key(Link& gone, uint64_t key) {
   constexpr int max_attempts = 5;
   auto has_it = [&](const Link& link) {
-    return link.state() != Link::State::vacant && registration_.key_of(link) == key;
+    return link.state() != Link::State::vacant && link.state() != Link::State::spare &&
+           registration_.key_of(link) == key;
   };
   for (int attempt = 0; attempt < max_attempts; ++attempt) {
     if (attempt > 0) {
@@ -183,7 +196,7 @@ bool PathSet::may_carry_changes(const Link& link) const {
   const bool is_named = link.key.suffices_for(announcement_.needed_for_changes()) ||
                         !guard("workers_path_is_announced_first");
   return links_.is_among_best(link) && link.sharing.session && is_named &&
-         link.traffic.waiting_for_quiet == 0;
+         link.traffic.waiting_for_quiet == 0 && link.own_reset.stage != OwnReset::Stage::quiet;
 }
 
 void PathSet::lend(uint64_t max_bytes, bool with_writes) {
@@ -286,6 +299,14 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
       if (link->session() == session) registration_.note_key_missing(*link);
       continue;
     }
+    // The daemon whose key this is may have none on this path.
+    if (reply.outcome == Outcome::reservation_conflict && borrows_key_) {
+      auto is_another = [&](const Link& other) { return &other != link && other.is_usable(); };
+      if (std::ranges::any_of(links_.all(), is_another) && guard("borrower_avoids_spare_paths")) {
+        links_.put_away(*link);
+        continue;
+      }
+    }
     const bool is_cut_short = scsi::is_cut_short(command, reply);
     scsi::Remedy remedy = is_cut_short ? scsi::Remedy::retry : scsi::remedy_for(reply);
     if (remedy == scsi::Remedy::none) co_return reply;
@@ -326,6 +347,7 @@ Task<Result<std::vector<uint64_t>>> PathSet::read_keys() {
     }
   }
   CO_TRY(links_.check_not_ended());
+  last_keys_ = present;
   co_return present;
 }
 

@@ -9,6 +9,7 @@
 
 #include "device/open_paths.h"
 #include "device/paths/announcement.h"
+#include "device/paths/key_budget.h"
 #include "device/paths/link_keeper.h"
 #include "device/paths/reset_board.h"
 #include "device/paths/stall_watch.h"
@@ -29,13 +30,14 @@ class PathSet {
   Task<> join();
 
   Status add(std::unique_ptr<Path> path, Link::Trial trial = Link::Trial::none);
-  void take_no_more_paths() { is_leaving_ = true; }
+  void take_no_more_paths();
   Task<Status> check_commands() { return shared_keys_.check_commands(commands_paths_); }
 
   std::vector<PathState> states() const { return links_.states(); }
   Links& links() { return links_; }
   Registration& registration() { return registration_; }
   Announcement& announcement() { return announcement_; }
+  KeyBudget& key_budget() { return key_budget_; }
   Resetter& resetter() { return resetter_; }
   ResetBoard& reset_board() { return reset_board_; }
 
@@ -48,6 +50,7 @@ class PathSet {
   void hold_changes_after(Instant time);
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();
+  const std::vector<uint64_t>& last_keys() const { return last_keys_; }  // that it returned
 
   size_t workers() const { return workers_.size(); }
   Channel& channel(ThreadId worker) { return channels_.at(worker.value - 1); }
@@ -58,6 +61,7 @@ class PathSet {
 
  private:
   Task<> follow_source();
+  bool has_lost_changes(const Link& link) const { return !link.is_dead(burying_[link.index()]); }
   void part_with(Link& gone);
   Task<> remove_idle_key(Link& gone, uint64_t key);
   void offer_to_workers(Link& link);
@@ -86,9 +90,12 @@ class PathSet {
   Registration registration_;
   Announcement announcement_{links_};
   Resetter resetter_;
-  ResetBoard reset_board_{runtime_, links_, resetter_};
+  ResetBoard reset_board_{runtime_, links_, announcement_, resetter_};
   LinkKeeper keeper_;
   StallWatch watch_;
+  KeyBudget key_budget_;
+  const bool borrows_key_;
+  std::vector<uint64_t> last_keys_;
   // By link: the last session that bury() was started for.
   std::vector<LoginNumber> burying_ = std::vector<LoginNumber>(max_paths);
   std::optional<Instant> changes_held_after_;

@@ -1,5 +1,7 @@
 #include "device/paths/registration.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/hooks.h"
@@ -18,6 +20,30 @@ Task<Reply> change_key(Runtime& runtime, Path& path, Action action, uint64_t fro
   co_return co_await execute_patiently(runtime, path, scsi::reservation_out(action, from, to));
 }
 
+// REGISTER succeeds only when it quotes the path's key, and so tells which one it replaced. These
+// are what a path that is to get `key` may have, likeliest first. Zero stands for none.
+std::vector<uint64_t> likely_keys_of_path(uint64_t key, const std::vector<uint64_t>& present) {
+  std::vector<uint64_t> keys;
+  auto add_if = [&](auto is_likely) {
+    for (const uint64_t other : std::set(present.begin(), present.end())) {
+      if (is_likely(other)) keys.push_back(other);
+    }
+  };
+  auto is_namesakes = [&](uint64_t other) {
+    return is_namesakes_key(other, owner_of(key)) && guard("own_old_key_is_tried_first");
+  };
+  auto has_its_number = [&](uint64_t other) { return uint8_t(other) == uint8_t(key); };
+  add_if([&](uint64_t other) {
+    return other == key || (is_namesakes(other) && has_its_number(other));
+  });
+  keys.push_back(0);
+  add_if(is_leavers_key);
+  add_if(is_namesakes);  // the paths may have come in another order
+  // The host may have had another name, or a version whose keys say nothing of it.
+  add_if([&](uint64_t other) { return is_kind({other}, KeyKind::host) && has_its_number(other); });
+  return keys;
+}
+
 }  // namespace
 
 uint64_t Registration::key_of(const Link& link) const {
@@ -29,7 +55,7 @@ bool Registration::is_any_established() const {
   return std::ranges::any_of(links_.all(), &PathKey::is_established, &Link::key);
 }
 
-Task<Status> Registration::register_key(Key key) {
+Task<Status> Registration::register_key(Key key, Duration wait_for_room) {
   ATSFS_ASSERT(!key_ && !registered_ && key.value != 0 && key.value % 256 == 0);
   CO_TRY(links_.check_not_ended());
   key_ = key;
@@ -40,8 +66,11 @@ Task<Status> Registration::register_key(Key key) {
   }
   links_.changed().notify_all();
 
+  const Instant give_up_at =
+      runtime_.now() + (guard("joiner_waits_for_room") ? wait_for_room : Duration::zero());
   auto refused = [&](const Link& link) {
-    return link.attempts() != attempts[link.index()] && link.was_refused();
+    const bool may_yet_find_room = link.lacks_room() && runtime_.now() < give_up_at;
+    return link.attempts() != attempts[link.index()] && link.was_refused() && !may_yet_find_room;
   };
   auto is_trying = [&](const Link& link) {
     return link.is_wanted() && !link.is_parked() && link.attempts() == attempts[link.index()];
@@ -83,7 +112,6 @@ Task<> Registration::open_extra_sessions() {
   ATSFS_ASSERT(registered_);
   std::vector<uint64_t> attempts(max_paths, UINT64_MAX);
   for (Link& link : links_.extra()) {
-    link.want();
     if (links_.all()[links_.path_of(link)].is_usable()) attempts[link.index()] = link.attempts();
   }
   links_.changed().notify_all();
@@ -106,11 +134,20 @@ Task<Status> Registration::unregister_key() {
   co_return links_.check_not_ended();
 }
 
-Task<Status> Registration::establish(Link& link) {
+// The probe is a PERSISTENT RESERVE OUT, for which an array may hold up every host. It shows that
+// a new session has been handed its path's key, so a session that has used a key can do without.
+Task<Result<bool>> Registration::confirm_key(Link& link, bool has_used_one) {
+  const bool needs_a_probe = !has_used_one || !guard("used_key_needs_no_probe");
+  if (needs_a_probe) co_return co_await has_key(runtime_, link.path(), key_of(link));
+  CO_ASSIGN(const auto present, co_await read_keys_on(runtime_, link.path()));
+  co_return std::ranges::count(present, key_of(link)) > 0;
+}
+
+Task<Status> Registration::establish(Link& link, bool was_in_use) {
   ATSFS_ASSERT(key_ && !link.is_usable());
   link.key.checked_in = link.session();
   if (link.key.is_established()) {
-    CO_ASSIGN(const bool has_it, co_await has_key(runtime_, link.path(), key_of(link)));
+    CO_ASSIGN(const bool has_it, co_await confirm_key(link, was_in_use));
     if (!has_it) {
       note_key_missing(link);
       co_return fail(Code::denied, "its key is gone");
@@ -138,10 +175,12 @@ Task<Status> Registration::register_until_confirmed(Link& link) {
   // Until register_key() returns, no slot names the key and so nobody can have fenced it. Keys
   // that were asked for before then need no witness, and may show none.
   for (HandoverWait handover(runtime_);;) {
+    const uint64_t replaced_before = link.key.replaced;
     CO_TRY(co_await give_key(link));
     const bool needs_confirming = key_ && guard("registration_is_confirmed");
     if (!needs_confirming) co_return ok();
-    CO_ASSIGN(const bool confirmed, co_await has_key(runtime_, link.path(), key_of(link)));
+    CO_ASSIGN(const bool confirmed,
+              co_await confirm_key(link, link.key.replaced != replaced_before));
     if (confirmed) co_return ok();
     const bool may_yet_work = co_await handover.again();
     if (!may_yet_work) {
@@ -166,7 +205,7 @@ Task<Status> Registration::give_key(Link& link) {
   CO_ASSIGN(auto present, co_await read_keys_with_witness(link, registered_));
   const Key host = key_.value_or(Key{});
   CO_TRY(co_await shared_.check_told_apart(link, host, present));
-  CO_TRY(co_await shared_.check_key_is_no_strangers(link, present));
+  CO_TRY(co_await shared_.check_key_is_no_strangers(link, host, present));
   if (shared_.are_expected() && turn) {
     // Or a REGISTER could be on its way while the others use the key, and outlast a takeover.
     CO_ASSIGN(const bool has_one, co_await shared_.adopt(link, host, present));
@@ -184,24 +223,35 @@ Task<Status> Registration::give_key(Link& link) {
 
 Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>& present) {
   uint64_t key = key_of(link);
-  // REGISTER succeeds only when it quotes the path's key, and so tells which one it replaced.
-  std::vector<uint64_t> candidates{0};
-  std::ranges::copy_if(present, std::back_inserter(candidates), is_leavers_key);
-  for (uint64_t other : present) {
-    if (is_kind({other}, KeyKind::host) && uint8_t(other) == uint8_t(key)) {
-      candidates.push_back(other);
-    }
-  }
-  for (uint64_t old : candidates) {
+  // Every waiting host looks twice a second, and a REGISTER may hold up the whole array.
+  const bool is_still_full = present.size() >= link.key.full_at &&
+                             runtime_.now() < link.key.full_until && link.lacks_room();
+  if (is_still_full && guard("full_lun_is_only_watched")) co_return link.last_attempt();
+  for (uint64_t old : likely_keys_of_path(key, present)) {
     Reply reply = co_await change_key(runtime_, link.path(), Action::register_key, old, key);
     if (reply.outcome == Outcome::reservation_conflict) continue;
     if (reply.outcome == Outcome::good && old != 0 && old != key) link.key.replaced = old;
-    co_return scsi::to_status(reply, "register a key that persists through power loss");
+    const Status status = scsi::to_status(reply, "register a key that persists through power loss");
+    if (failed_with(status, Code::no_space)) CO_TRY(co_await note_lun_full(link, present.size()));
+    co_return status;
   }
   CO_ASSIGN(const bool has_one, co_await shared_.adopt(link, owner_of(key), present));
   if (has_one) co_return ok();
   Reply reply = co_await change_key(runtime_, link.path(), Action::register_over_any_key, 0, key);
   co_return scsi::to_status(reply, "register a key that persists through power loss");
+}
+
+// The count may be too low, if keys went at that moment, so it is believed only for a while.
+Task<Status> Registration::note_lun_full(Link& link, size_t listed_before) {
+  constexpr Duration least_belief = 10s;
+  CO_ASSIGN(const auto present, co_await read_keys_on(runtime_, link.path()));
+  if (!registered_ && !link.lacks_room()) {
+    spdlog::warn("the LUN has no room for the key of {}", link.path().name());
+  }
+  link.key.full_at = std::max(listed_before, present.size());
+  link.key.full_until =
+      runtime_.now() + least_belief + Duration(runtime_.random() % least_belief.count());
+  co_return ok();
 }
 
 Task<Result<std::vector<uint64_t>>> Registration::read_keys_with_witness(Link& link,

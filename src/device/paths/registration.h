@@ -24,15 +24,17 @@ class Registration {
   // Earlier keys that our paths carried, and whose commands are dead.
   const std::set<uint64_t>& replaced_keys() const { return replaced_keys_; }
 
-  // Takes every path out of use, and returns once the LinkKeeper has established one.
-  Task<Status> register_key(Key key);
-  // It waits a moment for them: they may carry a predecessor's keys, and to replace one is gentler
-  // than to preempt it.
+  // Takes every path out of use, and returns once the LinkKeeper has established one. If the LUN
+  // has no room for a key, it waits so long for hosts to give some back or to be taken over.
+  Task<Status> register_key(Key key, Duration wait_for_room);
+  // It waits a moment for those that are wanted: they may carry a predecessor's keys, and to
+  // replace one is gentler than to preempt it.
   Task<> open_extra_sessions();
   Task<Status> unregister_key();
   void note_left() { has_left_ = true; }  // its one path now has the leaver's key
-  // The path has just logged in, so nothing old can pass the reservation under the new key.
-  Task<Status> establish(Link& link);
+  // The path has just logged in, or its session has no command, so nothing old can pass the
+  // reservation under the new key. A session that `was_in_use` has shown that it can use its key.
+  Task<Status> establish(Link& link, bool was_in_use);
   void note_old_sessions_dead(Link& link);
   void note_key_missing(Link& link);
   // The array has just confirmed the key, and yet refuses the path. Always an error.
@@ -45,9 +47,11 @@ class Registration {
  private:
   bool is_any_established() const;
   bool is_lapse(bool reserved) const;
+  Task<Result<bool>> confirm_key(Link& link, bool has_used_one);
   Task<Status> register_until_confirmed(Link& link);
   Task<Status> give_key(Link& link);
   Task<Status> register_path(Link& link, const std::vector<uint64_t>& present);
+  Task<Status> note_lun_full(Link& link, size_t listed_before);
   Task<Result<std::vector<uint64_t>>> read_keys_with_witness(Link& link, bool needs_witness);
 
   Runtime& runtime_;

@@ -98,17 +98,21 @@ Task<Status> release_lun(PathSet& paths) {
 }
 
 // The extra sessions come last, so that they take no place that a path needs.
-Task<Status> join_lun(PathSet& paths, Key key) {
-  CO_TRY(co_await paths.registration().register_key(key));
+Task<Status> join_lun(PathSet& paths, Key key, Duration wait_for_room) {
+  paths.key_budget().choose_paths(key, paths.last_keys());
+  CO_TRY(co_await paths.registration().register_key(key, wait_for_room));
   // Before a leaver's key goes, since the holder of the reservation may look told apart. Nor does
   // a host that fails here leave in order, which would make it the holder.
   if (const Status safe = co_await paths.check_commands(); !safe) {
     paths.end(safe.error().message);
     co_return safe;
   }
-  if (paths.links().extra().empty()) co_return ok();
-  (void)co_await remove_leavers_keys(paths);
-  co_await paths.registration().open_extra_sessions();
+  if (!paths.links().extra().empty()) {
+    (void)co_await remove_leavers_keys(paths);
+    paths.key_budget().choose_extra_sessions(key, paths.last_keys());
+    co_await paths.registration().open_extra_sessions();
+  }
+  paths.key_budget().begin_giving_back();
   co_return paths.check_not_ended();
 }
 
@@ -155,7 +159,7 @@ Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key vict
           guard("preempt_counts_paths") ? (used & ended) == used : ended != 0;
       if (used == 0 || !have_all_ended) co_return Preemption::key_missing;
       if (used & preempted && paths.resetter().is_needed_after_preemption()) {
-        CO_TRY(co_await paths.resetter().reset(is_wanted));
+        CO_TRY(co_await paths.reset_board().await_reset({}, is_wanted));
       }
       co_return Preemption::drained;
     }

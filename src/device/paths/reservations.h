@@ -9,7 +9,7 @@ namespace atsfs {
 Task<Result<bool>> is_lun_reserved(PathSet& paths);
 Task<Status> reserve_lun(PathSet& paths);
 Task<Status> release_lun(PathSet& paths);
-Task<Status> join_lun(PathSet& paths, Key key);
+Task<Status> join_lun(PathSet& paths, Key key, Duration wait_for_room);
 Task<Status> leave_lun(Runtime& runtime, PathSet& paths);
 Task<Result<Preemption>> preempt_host(Runtime& runtime, PathSet& paths, Key victim, PathBits used,
                                       IsWanted is_wanted);

@@ -39,8 +39,8 @@ std::optional<Entry> decode(const SectorBytes& bytes) {
 
 }  // namespace
 
-Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot) {
-  if (!sector_ || !guard("hosts_share_a_reset")) co_return co_await resetter_.reset();
+Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot, IsWanted is_wanted) {
+  if (!sector_ || !guard("hosts_share_a_reset")) co_return co_await resetter_.reset(is_wanted);
   std::optional<uint64_t> too_early;  // the number that was there first
   // Where logins are slow, hosts come to the board a login apart.
   const Duration gap =
@@ -52,7 +52,7 @@ Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot) {
   for (uint32_t looks = 0; looks < max_looks; ++looks) {
     if (looks > 0) co_await links_.pause(between_looks);
     const Result<SectorBytes> bytes = co_await read();
-    if (is_moot()) co_return links_.check_not_ended();
+    if (is_moot && is_moot()) co_return links_.check_not_ended();
     if (failed_with(bytes, Code::not_ready)) continue;
     if (!bytes) break;
     unchanged = std::exchange(last, *bytes) == *bytes ? unchanged + 1 : 0;
@@ -63,23 +63,26 @@ Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot) {
     const bool has_ended = !entry.is_under_way || !guard("shared_reset_is_waited_for");
     if (found && began_later && has_ended) co_return ok();
     // We won, and the reply was lost.
-    if (entry.is_under_way && *bytes == mine) co_return co_await lead(mine, entry.number);
+    if (entry.is_under_way && *bytes == mine)
+      co_return co_await lead(mine, entry.number, is_wanted);
 
     if (unchanged >= (entry.is_under_way ? looks_for_a_leader : looks_for_company)) {
+      // A leader that withdraws keeps the others waiting, so the question comes before the post.
+      if (is_wanted) CO_TRY(co_await check_wanted(is_wanted));
       mine = encode({entry.number + 1, true}, runtime_.random());
       const Status won = co_await swap(*bytes, mine);
-      if (won) co_return co_await lead(mine, entry.number + 1);
+      if (won) co_return co_await lead(mine, entry.number + 1, is_wanted);
     } else if (!entry.is_under_way && !std::exchange(has_asked, true)) {
       // Any change makes the others wait a little longer, so one that loses has done as well.
       const SectorBytes touched = encode(entry, runtime_.random());
       if (const Status won = co_await swap(*bytes, touched)) last = touched;
     }
   }
-  co_return co_await resetter_.reset();
+  co_return co_await resetter_.reset(is_wanted);
 }
 
-Task<Status> ResetBoard::lead(SectorBytes begun, uint64_t number) {
-  CO_TRY(co_await resetter_.reset());
+Task<Status> ResetBoard::lead(SectorBytes begun, uint64_t number, IsWanted is_wanted) {
+  CO_TRY(co_await resetter_.reset(is_wanted));
   const SectorBytes ended = encode({number, false}, runtime_.random());
   for (uint32_t tries = 0; tries < max_tries_to_tell; ++tries) {
     const Status told = co_await swap(begun, ended);
@@ -103,9 +106,12 @@ Task<Status> ResetBoard::swap(const SectorBytes& expected, const SectorBytes& de
 
 // Not by PathSet::send(), which would wait for a lost copy to die, and so for this very reset.
 Task<Status> ResetBoard::send(const Command& command) {
-  CO_TRY(co_await links_.wait_for_usable());
-  Link* link = links_.choose(Standing::announced);
-  if (!link || !link->key.is_established()) co_return fail(Code::denied, "no path is named");
+  CO_ASSIGN(Link * link, co_await links_.wait_for_usable());
+  // Any other will do too, since the heartbeat that would name it may be waiting for this reset.
+  if (Link* const named = links_.choose(Standing::announced)) link = named;
+  if (!announcement_.has_slot() || !link->key.is_established()) {
+    co_return fail(Code::denied, "only a host with a slot and a key shares resets");
+  }
   if (scsi::changes_state(command)) link->note_change();
   const Reply reply = co_await links_.execute(*link, command);
   if (scsi::remedy_for(reply) != scsi::Remedy::none) co_return fail(Code::not_ready, "no answer");

@@ -4,6 +4,16 @@
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
+namespace {
+
+constexpr Duration quiet_during_a_reset = 100ms;
+
+}  // namespace
+
+Task<Status> check_wanted(const IsWanted& is_wanted) {
+  const bool wanted = co_await is_wanted();
+  co_return wanted ? ok() : fail(Code::not_ready, "the reset is no longer needed");
+}
 
 // Each reset disturbs every host, and the takeovers after a crash of all hosts each want one.
 Task<Status> Resetter::reset(IsWanted is_wanted) {
@@ -14,8 +24,7 @@ Task<Status> Resetter::reset(IsWanted is_wanted) {
     // Out of turn, since the answer may need a command that waits for a reset.
     for (bool has_waited = true; is_wanted && has_waited && last_good_reset_ < needed;) {
       turn.reset();
-      const bool wanted = co_await is_wanted();
-      if (!wanted) co_return fail(Code::not_ready, "the reset is no longer needed");
+      CO_TRY(co_await check_wanted(is_wanted));
       has_waited = !resetting_.is_free();
       turn = co_await resetting_.acquire();
     }
@@ -57,15 +66,23 @@ Task<Result<bool>> Resetter::send_reset() {
   LoginNumber session = link->session();
   sent_at_tick_ = links_.tick();
   co_await let_commands_end(*link);
+  // A command that is outstanding when the reply comes costs the session. Others may be waiting for
+  // word of this reset, which would then be last in the queue of logins.
+  const Duration quiet = guard("resetter_keeps_its_session") ? quiet_during_a_reset : 0s;
+  const TimerId timer = runtime_.schedule(quiet, [&] {
+    link->own_reset.stage = OwnReset::Stage::slow;
+    links_.changed().notify_all();
+  });
   Reply reply = co_await link->path().reset_unit();
+  runtime_.cancel(timer);
   CO_TRY(links_.check_not_ended());
   // Without a reply it may have happened, but it may also be the path that has failed.
   links_.note_reset(*link, reply.outcome == Outcome::lost ? LoginNumber{} : session);
-  ATSFS_ASSERT(link->own_reset.stage == OwnReset::Stage::sent);
+  ATSFS_ASSERT(link->own_reset.is_under_way());
   if (std::exchange(link->own_reset, {}).is_notice_deferred) {
-    links_.drop(*link, session, "this host has reset the LUN");
+    links_.recheck_after_reset(*link, session, "this host has reset the LUN");
   }
-  if (!link->path().can_end_commands()) links_.changed().notify_all();
+  links_.changed().notify_all();
   if (reply.outcome == Outcome::lost) {
     links_.drop(*link, session, "the connection was lost");
     co_return false;
@@ -79,13 +96,11 @@ Task<Result<bool>> Resetter::send_reset() {
 Task<> Resetter::let_commands_end(Link& link) {
   constexpr int max_waits = 200;
   ATSFS_ASSERT(!link.own_reset.is_under_way());
-  link.own_reset.stage = OwnReset::Stage::awaiting_quiet;
-  for (int waits = 0; waits < max_waits && link.traffic.outstanding > 0 && !links_.have_ended();
-       ++waits) {
+  link.own_reset.stage = OwnReset::Stage::quiet;
+  link.sharing.recall_loan();
+  for (int waits = 0; waits < max_waits && !link.is_idle() && !links_.have_ended(); ++waits) {
     co_await links_.pause(1ms);
   }
-  link.own_reset.stage = OwnReset::Stage::sent;
-  links_.changed().notify_all();
 }
 
 }  // namespace atsfs

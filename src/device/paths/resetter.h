@@ -8,10 +8,13 @@
 
 namespace atsfs {
 
+// Fails with Code::not_ready if the answer is no.
+Task<Status> check_wanted(const IsWanted& is_wanted);
+
 class Resetter {
  public:
   Resetter(Runtime& runtime, Links& links, KnownLun& lun)
-      : links_(links), lun_(lun), resetting_(runtime) {}
+      : runtime_(runtime), links_(links), lun_(lun), resetting_(runtime) {}
 
   Task<Status> reset(IsWanted is_wanted = {});
   // Unless PREEMPT AND ABORT alone was shown to end the victim's commands.
@@ -22,6 +25,7 @@ class Resetter {
   Task<Result<bool>> send_reset();  // whether it was answered
   Task<> let_commands_end(Link& link);
 
+  Runtime& runtime_;
   Links& links_;
   KnownLun& lun_;
   uint64_t resets_begun_ = 0, last_good_reset_ = 0, sent_at_tick_ = 0;

@@ -31,6 +31,11 @@ SessionLoan::Report SessionLoan::report() {
   return report;
 }
 
+bool SessionLoan::is_idle() const {
+  std::scoped_lock lock(mutex_);
+  return outstanding_ == 0 && unsettled_ == 0;
+}
+
 void SessionLoan::set_tick(uint64_t tick) {
   std::scoped_lock lock(mutex_);
   tick_ = tick;
@@ -65,7 +70,14 @@ bool SessionLoan::end(const Sending& sending, const Reply& reply) {
   --outstanding_;
   outstanding_bytes_ -= sending.bytes;
   has_answered_ |= reply.outcome != Outcome::lost;
+  unsettled_ += reply.outcome != Outcome::good;
   return sending.loan == loan_;
+}
+
+Task<> SessionLoan::settle(const Command& command, Reply reply, LoginNumber session) {
+  co_await settle_(command, reply, session);
+  std::scoped_lock lock(mutex_);
+  --unsettled_;
 }
 
 Task<bool> SessionLoan::send(Runtime& worker, Command command) {
@@ -84,7 +96,7 @@ Task<bool> SessionLoan::send(Runtime& worker, Command command) {
   if (reply.outcome == Outcome::good) co_return loan_stands;
   reached("worker_met_trouble");
   if (guard("core_settles_a_workers_command")) {
-    co_await run_on(core_, worker, [&] { return settle_(command, reply, sending->session); });
+    co_await run_on(core_, worker, [&] { return settle(command, reply, sending->session); });
   }
   co_return false;
 }

@@ -45,6 +45,7 @@ class SessionLoan {
   void recall();
   Report report();
   bool is_in_use() const { return outstanding_.load(std::memory_order_relaxed) > 0; }
+  bool is_idle() const;  // the core has heard how each of the workers' commands ended
   void set_tick(uint64_t tick);
 
   // From a worker, as for a Channel.
@@ -65,6 +66,7 @@ class SessionLoan {
 
   std::optional<Sending> begin(const Command& command);
   bool end(const Sending& sending, const Reply& reply);
+  Task<> settle(const Command& command, Reply reply, LoginNumber session);
 
   Runtime& core_;
   Window& window_;
@@ -78,6 +80,7 @@ class SessionLoan {
   std::atomic<uint32_t> outstanding_ = 0, senders_ = 0;
   std::atomic<bool> is_lent_ = false;
   uint64_t outstanding_bytes_ = 0;
+  uint32_t unsettled_ = 0;
   bool has_answered_ = false;
 };
 

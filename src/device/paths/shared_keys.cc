@@ -115,7 +115,7 @@ Task<Status> SharedKeys::check_commands(std::span<const std::unique_ptr<Path>> c
   }
 }
 
-Task<Status> SharedKeys::check_key_is_no_strangers(Link& link,
+Task<Status> SharedKeys::check_key_is_no_strangers(Link& link, Key host,
                                                    const std::vector<uint64_t>& present) {
   if (!owners_ || link.path().naming() != Naming::machines || !guard("strangers_key_stays")) {
     co_return ok();
@@ -136,7 +136,10 @@ Task<Status> SharedKeys::check_key_is_no_strangers(Link& link,
   };
   // A path has one key, which as a rule is that of this host's last life.
   std::vector<uint64_t> keys = present;
-  std::ranges::partition(keys, std::not_fn(is_strangers));
+  std::ranges::sort(keys, {}, [&](uint64_t key) {
+    return std::tuple(is_strangers(key), !is_namesakes_key(key, host),
+                      uint8_t(key) != link.key.number, key);
+  });
   if (keys.empty() || !is_strangers(keys.back())) co_return ok();
   for (const uint64_t key : keys) {
     if (!is_atsfs_key(key)) continue;

@@ -39,7 +39,8 @@ class SharedKeys {
   Task<Status> check_commands(std::span<const std::unique_ptr<Path>> commands_paths);
   // Fails if a kernel path has the key of a host with another name: the two machines are one nexus,
   // and our REGISTER would admit that host's writes. It changes nothing.
-  Task<Status> check_key_is_no_strangers(Link& link, const std::vector<uint64_t>& present);
+  Task<Status> check_key_is_no_strangers(Link& link, Key host,
+                                         const std::vector<uint64_t>& present);
   Status check_may_register(const Link& link, Key host, const std::vector<uint64_t>& present);
   // Of a path whose old sessions have just been shown to be dead.
   void end_predecessors(const Link& link);

@@ -109,6 +109,7 @@ bool is_unsupported(const Reply& reply);  // rejected for its form, and not for 
 Status to_status(const Reply& reply, std::string_view action);
 
 inline constexpr std::string_view short_of_room =
-    "the array is short of room: raise its limit, or mount hosts with a lower --sessions";
+    "the array is short of room: raise its limit, or mount hosts with a lower --sessions or "
+    "--max-keys";
 
 }  // namespace atsfs::scsi

@@ -10,8 +10,9 @@ Task<> unmount_into(Volume& volume, Status& status) { status = co_await volume.u
 }  // namespace
 
 std::unique_ptr<san::InProcessPath> make_path(Runtime& runtime, san::Array& array,
-                                              std::string_view host, uint16_t portal) {
-  san::Nexus nexus{fmt::format("iqn.2027-01.dev.atsfs:{}:sim", host), 1, portal};
+                                              std::string_view host, uint16_t portal,
+                                              uint64_t session_id) {
+  san::Nexus nexus{fmt::format("iqn.2027-01.dev.atsfs:{}:sim", host), session_id, portal};
   return std::make_unique<san::InProcessPath>(runtime, array, nexus);
 }
 
@@ -81,7 +82,7 @@ Task<Status> Life::mount(san::Array& array) {
   if (has_crashed_) co_return fail(Code::fenced, "crashed");
   Sessions sessions = machine_.map ? machine_.map->open() : Sessions();
   for (uint16_t portal = 1; portal <= sessions_ && !machine_.map; ++portal) {
-    auto path = make_path(runtime(), array, machine_.name, portal);
+    auto path = make_path(runtime(), array, machine_.name, portal, machine_.session_id);
     path->check_threads([this](const Runtime& thread) { return &thread == &running_thread(); });
     if (machine_.has_names_refused && portal > machine_.paths && portal % 2 == 0) path->ban();
     paths_.push_back(path.get());

@@ -31,6 +31,7 @@ struct Machine {
   Duration longest_doze;
   std::string name;  // as the array knows it
   uint16_t paths = 1;
+  uint64_t session_id = 1;         // another makes each of its paths a new I_T nexus
   uint8_t workers = 0;             // of its next life
   uint8_t shared_sessions = 0;     // so many of those workers have a path's own, and no extra one
   bool has_names_refused = false;  // those of its extra sessions through every second portal
@@ -101,6 +102,7 @@ class Life {
 };
 
 std::unique_ptr<san::InProcessPath> make_path(Runtime& runtime, san::Array& array,
-                                              std::string_view host, uint16_t portal);
+                                              std::string_view host, uint16_t portal,
+                                              uint64_t session_id = 1);
 
 }  // namespace atsfs::sim

@@ -103,10 +103,11 @@ void SimulatedCluster::close_device(Device& device) {
 Life& SimulatedCluster::start(size_t host) {
   if (has_started(host)) crash(host);
   Machine& machine = machines_[host];
-  // As an operator must, if the array has room for few keys. The checkers need two.
+  // As an operator must, if the array holds fewer keys than hosts assume. The checkers need two.
   const size_t room = options_.array.max_registrations - options_.hosts * options_.paths - 2;
   const size_t most_extra = (room + options_.hosts - 1 - host) / options_.hosts;
-  while (size_t(machine.workers - machine.shared_sessions) > most_extra) {
+  while (options_.array.max_registrations < machine.device.max_keys &&
+         size_t(machine.workers - machine.shared_sessions) > most_extra) {
     machine.shared_sessions < machine.paths ? ++machine.shared_sessions : --machine.workers;
   }
   auto name = fmt::format("{}/{}", machine.name, lives_.size());

@@ -113,8 +113,9 @@ SCENARIO(the_reservation_outlasts_every_host_and_old_keys_go) {
 }
 
 // Reservation commands are the least trodden code of any array, and some hold up the whole LUN.
-SCENARIO(hosts_at_rest_change_no_key_and_seldom_read_them) {
+void rest_with_keys(uint64_t seed, size_t max_keys, size_t sessions) {
   ClusterOptions options = small_cluster(seed, 48);
+  options.device.max_keys = max_keys;
   options.workers = 3;
   fit_array(options, 200);
   options.format.stale_window = 120s;
@@ -128,8 +129,8 @@ SCENARIO(hosts_at_rest_change_no_key_and_seldom_read_them) {
     return commands;
   };
   stage.cluster.run_for(1min);  // the key that `format` left is swept
-  require(stage.cluster.array().reservations().registrations.size() == 48 * 4, "progress",
-          "not every host has its four sessions");
+  require(stage.cluster.array().reservations().registrations.size() == 48 * sessions, "progress",
+          "not every host has its {} sessions", sessions);
   const uint64_t changes = count(san::Operation::reserve_out);
   const uint64_t reads = count(san::Operation::reserve_in);
   stage.cluster.run_for(2min);
@@ -137,6 +138,11 @@ SCENARIO(hosts_at_rest_change_no_key_and_seldom_read_them) {
   // Each host once, and the janitor eight times.
   require(count(san::Operation::reserve_in) - reads <= 48 + 8, "quiet", "{} reads of the keys",
           count(san::Operation::reserve_in) - reads);
+}
+
+SCENARIO(hosts_at_rest_change_no_key_and_seldom_read_them) {
+  rest_with_keys(seed, 256, 4);
+  rest_with_keys(seed, DeviceOptions().max_keys, 3);
 }
 
 // Trap 5: a stranger releases the reservation, and perhaps takes a weaker one.

@@ -315,6 +315,7 @@ SCENARIO(a_victim_that_another_has_drained_costs_no_reset) {
 }
 
 // No look at a slot can be part of the reset that follows it, so the referee must allow for this.
+// Hosts that share a reset take turns, so the race needs a board that cannot be read.
 SCENARIO(a_victim_may_be_drained_between_a_look_and_a_reset) {
   using enum san::Operation;
   ClusterOptions options = small_cluster(seed, 4);
@@ -324,6 +325,7 @@ SCENARIO(a_victim_may_be_drained_between_a_look_and_a_reset) {
   auto hold = [&](size_t host, san::Operation operation) {
     return array.inject({hold_in_fabric, {stage.life(host).machine().name, {}, {operation}}});
   };
+  array.inject({medium_error, {.sectors = {{reset_board_address.value, 1}}}});
   CheckedFile& image = stage.create(3, "image");
   stage.populate(image, 0, 1);
   hold(1, reserve_in);

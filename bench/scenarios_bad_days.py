@@ -1,0 +1,212 @@
+"""Bad days of 120 hosts with default settings, on an array that is as limited as real ones."""
+
+import os
+import shutil
+import signal
+import time
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from itertools import cycle
+from typing import Any
+
+from contest import OURS, Contest, Measured, WrongAnswer
+from guests import Convoy, Guests
+from lab_host import RESTART
+from subjects import MIB, Atsfs, image_name, in_parallel
+
+BUSY_IMAGES = 4  # of each host
+REQUESTS_PER_HOST = 45_000 / 120
+PAGE_BYTES = 4096
+
+
+class Site:
+    def __init__(self, contest: Contest, hosts: int = 120, paths: int = 2, keys: int = 256) -> None:
+        self.contest = contest
+        self.hosts: int = contest.scaled(min(contest.options.hosts or hosts, hosts), 3)
+        self.images: int = contest.scaled(125, BUSY_IMAGES)
+        self.grace_seconds: int = contest.scaled(15, 3)
+        self.array = {"preset": "limited", "portals": paths, "max_registrations": keys}
+        stream = {"images": list(range(BUSY_IMAGES)), "rate": REQUESTS_PER_HOST,
+                  "reads": 25, "overwrites": 74, "first_writes": 1, "flushed": 0.1}
+        self.streams = dict.fromkeys(range(self.hosts), {"fleet": stream})
+
+    def turns(self) -> Iterator[Atsfs]:
+        """Each round has a new volume, and one subject runs at a time."""
+        contest = self.contest
+        setting = {"hosts": self.hosts, "images": self.images, "working_blocks": 1, "fresh_blocks": 600,
+                   "grace": f"{self.grace_seconds}s", "array_options": self.array}
+        for _ in contest.rounds():
+            for name in contest.in_order([name for name in OURS if name in contest.options.subjects]):
+                with contest.subjects([name], **setting) as (subject,):
+                    yield subject
+                    subject.lab.check()
+
+
+class Ledgers:
+    """Each of some hosts writes and syncs numbered pages into new blocks, until it dies."""
+
+    def __init__(self, subject: Atsfs, hosts: Sequence[int]) -> None:
+        self.subject = subject
+        pool = ThreadPoolExecutor(len(hosts))
+        for host in hosts:
+            subject.path(f"ledger-{host}", host).touch()
+            self.sync_page(host, 0)
+        self.synced = {host: pool.submit(self.keep_writing, host) for host in hosts}
+        pool.shutdown(wait=False)
+
+    @staticmethod
+    def page(host: int, number: int) -> bytes:
+        return f"{host:7} {number:7}\n".encode() * (PAGE_BYTES // 16)
+
+    def sync_page(self, host: int, number: int) -> None:
+        with open(self.subject.path(f"ledger-{host}", host), "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), self.page(host, number), number * MIB)
+            os.fsync(file.fileno())
+
+    def keep_writing(self, host: int) -> int:
+        """Returns how many pages were synced."""
+        pages = 1
+        with suppress(OSError):
+            while True:
+                self.sync_page(host, pages)
+                pages += 1
+                time.sleep(0.05)
+        return pages
+
+    def read_back(self, reader: int) -> None:
+        for host, pages in self.synced.items():
+            with open(self.subject.path(f"ledger-{host}", reader), "rb", buffering=0) as file:
+                for number in range(pages.result()):
+                    if os.pread(file.fileno(), PAGE_BYTES, number * MIB) != self.page(host, number):
+                        raise WrongAnswer(f"page {number}, which host {host} had synced, is lost")
+
+
+def sent_to(subject: Atsfs) -> Counter[str]:
+    """How many commands of each kind the array has had."""
+    total: Counter[str] = Counter()
+    for operations in subject.array.counters().values():
+        total.update({name: each["commands"] for name, each in operations.items()})
+    return total
+
+
+def cost_since(subject: Atsfs, before: Counter[str]) -> dict[str, int]:
+    sent = sent_to(subject) - before
+    return {"resets": sent["management"], "key_changes": sent["reserve_out"]}
+
+
+def longest_seconds(measured: Measured) -> float:
+    return float(measured.traffic["fleet"].latencies().percentile(100)) / 1000
+
+
+def switch_off(subject: Atsfs, hosts: Iterable[int]) -> None:
+    for host in hosts:
+        os.killpg(subject.host(host).pid, signal.SIGKILL)
+
+
+def forget_last_boot(subject: Atsfs, host: int) -> None:
+    subject.crowd.dismiss(host)
+    subject.host(host).remove()
+    shutil.rmtree(subject.host(host).run_directory)
+
+
+def few_keys(contest: Contest) -> None:
+    """120 hosts with two paths mount on 256 keys, and 48 with four on 182. Every command must work."""
+    for hosts, paths, keys in ((120, 2, 256), (48, 4, 182)):
+        for subject in Site(contest, hosts, paths, keys).turns():
+            held = len(subject.array.status()["registrations"])
+            for target in (subject.host(0).mount, subject.lab.url):
+                if subject.lab.json("status", target)["health"] == "critical":
+                    raise RuntimeError(f"atsfs status {target} fails")
+                for command in ("hosts", "ls", "events", "check"):
+                    subject.lab.atsfs(command, target)
+            subject.lab.atsfs("evict", subject.lab.url, subject.host(0).name)
+            subject.host(0).wait_for_rejoin()
+            contest.record(subject, **{f"keys_{paths}_paths": held})
+
+
+def lose_hosts(site: Site, subject: Atsfs, dead: range, convoy: Convoy, figures: dict[str, Any]) -> None:
+    """Their guests are started on the survivors, those of one dead host after another."""
+    time.sleep(1)
+    began = time.monotonic()
+    switch_off(subject, dead)
+    images = map(image_name, range(len(dead) * site.images))
+    convoy.run(Guests.start, images, cycle(range(len(dead), site.hosts)))
+    figures["writable_s"] = time.monotonic() - began
+
+
+def many_deaths(contest: Contest) -> None:
+    """32 of 120 busy hosts die at once, on the limited array."""
+    site = Site(contest)
+    dead = range(max(1, site.hosts * 32 // 120))
+    for subject in site.turns():
+        before, ledgers = sent_to(subject), Ledgers(subject, dead)
+        figures: dict[str, Any] = {}
+        with Convoy(subject, site.hosts - len(dead)) as convoy:
+            failure = partial(lose_hosts, site, subject, dead, convoy, figures)
+            measured = contest.measure(subject, site.streams, 2 * site.grace_seconds + 1, failure, dead)
+        ledgers.read_back(reader=site.hosts - 1)
+        contest.record(subject, **figures, **cost_since(subject, before), longest_s=longest_seconds(measured))
+
+
+def power_cut(contest: Contest) -> None:
+    """That array and all 120 busy hosts lose power, and the hosts boot as soon as it is back."""
+    site = Site(contest)
+    everyone = range(site.hosts)
+    for subject in site.turns():
+        ledgers = Ledgers(subject, everyone)
+        subject.crowd.run(site.streams, 60, contest.round, partial(time.sleep, 2), doomed=everyone)
+        switch_off(subject, everyone)
+        subject.array.fault("power-cut")
+        in_parallel(partial(forget_last_boot, subject), everyone)
+        before, began = sent_to(subject), time.monotonic()
+        for host in subject.lab.hosts:
+            host.start(wait=False)
+        for host in subject.lab.hosts:
+            host.wait_until_mounted()
+        mounted = time.monotonic()
+        subject.start_guests(everyone)
+        times = {"mounted_s": mounted - began, "writable_s": time.monotonic() - began}
+        ledgers.read_back(reader=0)
+        contest.record(subject, **times, **cost_since(subject, before))
+
+
+def fail_a_controller(subject: Atsfs, seconds: float) -> None:
+    """It takes commands for a moment without answering, so that every host loses some."""
+    time.sleep(1)
+    subject.array.fault("stall", portal=1, where="inside", seconds=seconds)
+    time.sleep(0.1)
+    subject.array.fault("cut-off", portal=1, seconds=seconds)
+
+
+def controller(contest: Contest) -> None:
+    """One of that array's two controllers fails for 15 s, under 45,000 requests a second."""
+    site, seconds = Site(contest), contest.scaled(15, 2)
+    for subject in site.turns():
+        before = sent_to(subject)
+        failure = partial(fail_a_controller, subject, seconds)
+        measured = contest.measure(subject, site.streams, 2 * seconds, failure)
+        contest.record(subject, **cost_since(subject, before), longest_s=longest_seconds(measured))
+
+
+def restart_in_turn(subject: Atsfs, costs: list[dict[str, int]]) -> None:
+    for host in subject.lab.hosts:
+        before = sent_to(subject)
+        host.kill_daemon(RESTART).start()
+        costs.append(cost_since(subject, before))
+
+
+def restart_all(contest: Contest) -> None:
+    """The daemons of 120 busy hosts restart one after another, on that array."""
+    site = Site(contest)
+    for subject in site.turns():
+        costs: list[dict[str, int]] = []
+        measured = contest.measure(subject, site.streams, site.hosts / 2, partial(restart_in_turn, subject, costs))
+        contest.record(
+            subject,
+            resets=sum(cost["resets"] for cost in costs),
+            key_changes=max(cost["key_changes"] for cost in costs),
+            longest_s=longest_seconds(measured),
+        )

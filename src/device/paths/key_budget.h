@@ -1,0 +1,58 @@
+// Which of a host's sessions get a key, on a LUN that has room for only so many. No command tells
+// that limit, and a host that is refused cannot ask anybody for room. So each host keeps to an
+// equal share of DeviceOptions::max_keys, and gives keys back as others join. A session beyond the
+// share is spare: it is logged out, and has no key. See journal/key-budget.md.
+//
+// Invariants:
+// - Two paths have keys whatever the share, and paths come before extra sessions.
+// - A spare path is woken when a path that has a key stops working.
+// - A session gives its key back only if none of its changes can still land, and another is usable.
+//   So nothing has to be aborted, and no reset follows.
+#pragma once
+
+#include "device/paths/links.h"
+
+namespace atsfs {
+
+// How many keys each of so many hosts may have. Some are left over for joiners and commands.
+size_t share_of_keys(size_t max_keys, size_t hosts);
+
+class KeyBudget {
+ public:
+  struct Calls {
+    std::function<bool(const Link&)> has_lost_changes;  // that may still land
+    std::function<void(Link&)> remove_key;              // from the array, in the background
+  };
+
+  KeyBudget(Runtime& runtime, Links& links, const DeviceOptions& options, Calls calls);
+
+  // These two come before the sessions register. `present` is what READ KEYS last listed.
+  void choose_paths(Key key, const std::vector<uint64_t>& present);
+  void choose_extra_sessions(Key key, const std::vector<uint64_t>& present);
+
+  void begin_giving_back();  // once the host has joined
+  void note_hosts(size_t hosts);
+  Task<> run();  // until stop(), or the end of the links
+  void stop() { is_stopped_ = true; }
+
+ private:
+  size_t allowed_paths() const;
+  bool is_within_share(const Link& extra) const;
+  std::vector<Link*> paths_worst_first(const std::function<bool(const Link&)>& counts);
+  void review_extra_sessions();
+  void wake_paths();
+  Link* find_surplus();
+  Task<bool> give_back(Link& link);  // false if it is still busy
+
+  Runtime& runtime_;
+  Links& links_;
+  const size_t max_keys_;
+  const bool do_paths_share_keys_;
+  const Calls calls_;
+  size_t hosts_ = 1;
+  Instant hosts_seen_at_{};
+  size_t first_choice_ = 0;  // differs between hosts, so that they do not all spare one port
+  bool gives_back_ = false, is_stopped_ = false;
+};
+
+}  // namespace atsfs
