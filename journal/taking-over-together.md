@@ -42,3 +42,4 @@ one of those four orderings. The board's format is as before, so a host of c9a54
   The leader lost its own session to its reset, was last in the queue, and was replaced every 5 s. It now keeps that session quiet for 0.1 s.
 - That left four to seven resets in 4 of 24 seeds. A host whose own login had taken 16 s still called its other path failed after 5 s. It now allows for the queue that it has seen, and 24 seeds of 24 pass.
 - The time of the last login was remembered for ever, once resets no longer renewed it, and made the board wait 1.4 s. A mutation that stayed green showed it.
+- A host that was fenced while a session waited for its answers then logged that session in. Seeds 1000000220 and 1000000394 showed it.

@@ -181,6 +181,21 @@ TEST(AfterAReset, AWriteThatEndedInSilenceIsSentAgainAfterALogin) {
   });
 }
 
+TEST(AfterAReset, ADeviceThatEndsMeanwhileDoesNotLogIn) {
+  expect_guarded("ended_link_does_not_log_in", [] {
+    DeviceRig rig({.silent_aborts = true});
+    Device& device = rig.join("alpha", DeviceRig::key_of(1));
+    rig.hold_next(Operation::write, hold_inside, "alpha");
+    rig.start(DeviceRig::fill(device, {{5}, 1}, 1));
+    rig.array.meddle(san::Management::reset);
+    rig.start(DeviceRig::first_byte(device, 6));
+    const san::SessionId last_login = rig.array.newest_session();
+    device.abandon("it is fenced");
+    rig.world.run_for(1s);
+    return rig.array.newest_session() == last_login;
+  });
+}
+
 // An array that keeps one notice tells a host of the reset, and not of the preemption before it.
 TEST(AfterAReset, ASessionThatIsKeptFindsOutThatItsKeyIsGone) {
   DeviceRig rig({.lio_preemption = true, .one_notice = true});

@@ -87,6 +87,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
     const Outset outset{links_.is_any_usable(), links_.outages(), lun_.info().resets_noticed};
     const Instant began = runtime_.now();
     const bool was_connected = link.path().is_connected();
+    const bool was_reset = link.may_outlive_a_reset;
     link.begin_attempt();
     Status status = co_await bring_up(link);
     if (status) status = co_await check_rollback_mark(link);
@@ -99,7 +100,7 @@ Task<> LinkKeeper::keep_usable(Link& link) {
       continue;
     }
     if (status) {
-      if (opened_ && link.session() != before && !is_new_extra)
+      if (opened_ && (link.session() != before || was_reset) && !is_new_extra)
         spdlog::info("path {} is up", link.path().name());
       pause = first_retry;
       links_.put_to_use(link);
@@ -186,6 +187,8 @@ Task<bool> LinkKeeper::outlive_reset(Link& link) {
 Task<Status> LinkKeeper::bring_up(Link& link) {
   bool is_kept = false;
   if (link.may_outlive_a_reset) is_kept = co_await outlive_reset(link);
+  // The identity may already belong to the next incarnation, whose session a login would end.
+  if (guard("ended_link_does_not_log_in")) CO_TRY(links_.check_not_ended());
   const bool is_new = !link.path().is_connected();
   if (is_new) CO_TRY(co_await log_in(link));
   if (is_new || is_kept) CO_TRY(co_await greet(link));
