@@ -1,6 +1,6 @@
 // Lets the Python client be a guest of a vhost-user-blk export:
 //
-//   atsfs-guest-relay SOCKET SECONDS running|incoming sealed|unsealed
+//   qemu-system-relay SOCKET SECONDS running|-incoming sealed|unsealed
 //
 // Each request on stdin is a Request, followed by the data of a write. Each answer on stdout is the
 // slot and a status, a byte each, followed by the data of a successful read. Many may be in flight.

@@ -34,11 +34,12 @@ class MigratingGuest(MultiHostUser):
             GuestIo(source, self.choices, 0).take()
             for _ in range(self.choices.randint(1, 6)):
                 self.work(source)
-                target = self.export(exports, path, source)
+                is_between_drivers = self.choices.random() < 0.3  # so no ring brings its ticket
+                target = self.export(exports, path, source, is_between_drivers)
                 target.wait_until_connected()
                 memory = source.depart()
-                if self.choices.random() < 0.3:
-                    memory = b""  # a guest between two drivers brings no rings
+                if is_between_drivers:
+                    memory = b""
                 if self.choices.random() < 0.15:
                     return self.cancel(source, target, memory)
                 target.arrive(memory, source)
@@ -59,8 +60,10 @@ class MigratingGuest(MultiHostUser):
         source.end()
         target.resume(memory)
 
-    def export(self, exports, path, source=None):
+    def export(self, exports, path, source=None, needs_a_ticket=False):
         with self.mount(but=source and source.mount.recorder.host) as mount:
+            if needs_a_ticket:
+                source.leave_ticket_on(mount)
             disk = ExportedImage(mount, path, self.settings.end, incoming=bool(source))
         return exports.enter_context(disk)
 
@@ -89,13 +92,13 @@ class MigratingGuestWithoutLocks(MultiHostUser):
 
     def migrate(self, path):
         with contextlib.ExitStack() as running:
-            source = self.start(running, self.mount(), path)
+            source = self.start(running, self.mount(), path).as_a_guest()
             GuestIo(source, self.choices, 0).take()
             for _ in range(self.choices.randint(1, 6)):
                 GuestIo(source, self.choices, self.settings.pace).run(10, self.stopped)
                 with contextlib.ExitStack() as other:
                     mount = self.mount(but=source.mount.recorder.host)
-                    target = self.start(other, mount, path).as_a_target()
+                    target = self.start(other, mount, path)
                     if arrived := self.move(source, target, other):
                         source, ended = arrived, running.pop_all()
                         running.push(other.pop_all())
@@ -111,7 +114,10 @@ class MigratingGuestWithoutLocks(MultiHostUser):
         """Returns the image on which it runs, if it has moved."""
         old, new = (GuestIo(image, self.choices, self.settings.pace) for image in (source, target))
         through = self.choices.choice([source, target]).mount
-        source.hand_off(target.mount.recorder.host, "--name-only", through=through)
+        if through is source.mount:
+            source.hand_off(target.mount.recorder.host, "--name-only")
+        source.expect_on(target.mount)
+        target.as_a_target()
         # Only a real QEMU may write through a descriptor under which the file has shrunk.
         reopens = source.can_resize = self.choices.random() < 0.5
         for _ in range(self.choices.randint(1, 3)):
@@ -124,7 +130,8 @@ class MigratingGuestWithoutLocks(MultiHostUser):
                 self.try_to_write(target)
             old.take()
             return None
-        if reopens:  # as under -drive
+        if reopens:  # as under -drive, but here by another process
+            source.expect_on(target.mount)
             target = qemu.enter_context(target.reopen(os.O_RDWR | os.O_DIRECT)).as_a_target()
             new = GuestIo(target, self.choices, self.settings.pace)
         target.find_end()
@@ -169,7 +176,7 @@ class MigratingGuestWithLocks(MigratingGuest):
             self.run_on(source)
             for _ in range(self.choices.randint(1, 4)):
                 self.work(source)
-                target = self.start(running, path, but=source.mount.recorder.host)
+                target = self.start(running, path, source)
                 GuestIo(source, self.choices, 0).run(5, self.stopped)
                 source.depart()
                 if self.choices.random() < 0.2:
@@ -185,7 +192,8 @@ class MigratingGuestWithLocks(MigratingGuest):
             for image in stale:
                 image.resume()
 
-    def start(self, running, path, but=None):
+    def start(self, running, path, source=None):
+        but = source and source.mount.recorder.host
         host = self.choices.choice([name for name in self.exports if name != but])
         mount = running.enter_context(Mount(self.recorder(host), self.exports[host].mountpoint))
         flags = os.O_RDWR | self.choices.choice([0, os.O_DIRECT, os.O_DIRECT])
@@ -193,7 +201,10 @@ class MigratingGuestWithLocks(MigratingGuest):
             image = mount.open(path, flags)
         else:
             image = ExportedFile(mount, path, flags, self.exports[host])
-        return running.enter_context(running.enter_context(image).in_a_qemu())
+        running.enter_context(image)
+        if source:
+            source.leave_ticket_on(mount)
+        return running.enter_context(image.in_a_qemu(*["-incoming"] * bool(source)))
 
     def run_on(self, image):
         image.lock("lock")

@@ -15,7 +15,7 @@ import subprocess
 
 from history.clients import stamps
 from history.clients.relay import CHANGED_READ, built
-from imitation import executable, pass_to_a_target
+from imitation import executable, pass_to_a_guest, pass_to_a_target
 from processes import program
 
 KEEP_SIZE, PUNCH_HOLE, ZERO_RANGE = 0x01, 0x02, 0x10
@@ -197,15 +197,20 @@ class Image(contextlib.AbstractContextManager):
             self._set_lease_byte(kind, fcntl.F_RDLCK)
 
     @contextlib.contextmanager
-    def in_a_qemu(self):
+    def in_a_qemu(self, *options):
         """A guest is known by the process that locks byte 100, so each needs one of its own."""
-        command = [executable(), "-IS", "-c", QEMU, str(self.descriptor)]
+        command = [executable(), "-IS", "-c", QEMU, str(self.descriptor), *options]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         with subprocess.Popen(command, pass_fds=[self.descriptor], **pipes) as qemu:
             with self._request("start_qemu"):
                 if code := int(qemu.stdout.readline()):
                     raise OSError(code, "cannot lock byte 100")
             yield self
+
+    def as_a_guest(self):
+        with self._request("start_qemu"):
+            pass_to_a_guest(self.descriptor)
+        return self
 
     def as_a_target(self):
         """Only a QEMU with -incoming can use a name."""
@@ -271,6 +276,18 @@ class Image(contextlib.AbstractContextManager):
         path = f"{(through or self.mount).mountpoint}/{self.path}"
         with self._request("handoff", target=successor):
             run_atsfs("handoff", path, "--to", successor, *options)
+
+    def leave_ticket_on(self, mount):
+        """This guest's, for the next QEMU to arrive on that host."""
+        with self.mount.recorder.request("ticket", path=self.path):
+            ticket = run_atsfs("ticket", f"{self.mount.mountpoint}/{self.path}").strip()
+        with mount.recorder.request("vouch", file=self.file, path=self.path, target=self.mount.recorder.host):
+            run_atsfs("handoff", f"{mount.mountpoint}/{self.path}", "--here", "--ticket", ticket)
+
+    def expect_on(self, mount):
+        """Names that host, and leaves this guest's ticket for the next QEMU to arrive there."""
+        with self._request("handoff", target=mount.recorder.host):
+            run_atsfs("handoff", f"{mount.mountpoint}/{self.path}", "--here", "--from", self.mount.recorder.host)
 
     def _open(self, flags):
         return os.open(self.path, flags, 0o644, dir_fd=self.mount.root)

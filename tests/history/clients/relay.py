@@ -29,8 +29,8 @@ def built(name):
 
 class Relay:
     def __init__(self, socket, seconds, incoming, sealed):
-        command = [built("atsfs-guest-relay"), socket, str(math.ceil(seconds))]
-        command += ["incoming" if incoming else "running", "sealed" if sealed else "unsealed"]
+        command = [built("qemu-system-relay"), socket, str(math.ceil(seconds))]
+        command += ["-incoming" if incoming else "running", "sealed" if sealed else "unsealed"]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.process = self._process.pid
         self._turn, self._waiting, self._ended = threading.Lock(), {}, False

@@ -32,7 +32,7 @@ def test_a_guest_is_started_after_its_daemon_has_gone(make_lab):
 
 def test_a_relay_that_is_not_built_does_not_pass_for_a_failed_request(monkeypatch, tmp_path):
     monkeypatch.setenv("ATSFS_BIN", str(tmp_path))
-    with pytest.raises(RuntimeError, match="atsfs-guest-relay is missing"):
+    with pytest.raises(RuntimeError, match="qemu-system-relay is missing"):
         relay.Relay("socket", 1, incoming=False, sealed=True)
 
 
