@@ -1,11 +1,13 @@
 """P3, P4 and P5 for who may write: one host at a time, and nobody is kept out without a reason."""
 
+import dataclasses
 import itertools
 
 from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, LOCKS, Violation
 from history.record import NEVER
 
 NEED_THE_LEASE = {"create", "unlink", "publish", "copy"}
+CANCELS = {"cancel_handoff", "withdraw"}
 HANDOFF_SECONDS = 55  # a minute, less a margin for clocks
 RELEASE_SECONDS = 2.0  # close() returns before the lease is given up; a fault may come in between
 
@@ -112,9 +114,29 @@ def resumes(entry, handoff):
     )
 
 
+def names(history):
+    """Each as a handoff by its source. A ticket names a host only while its guest holds the image."""
+    yield from history.by_kind["handoff"]
+    for vouch in history.by_kind["vouch"]:
+        if vouch.end < gone_at(history, vouch.target, history.handles[vouch.result].opened.start):
+            yield dataclasses.replace(vouch, host=vouch.target, target=vouch.host, handle=vouch.result)
+
+
+def ends_of_idle_successors(history, handoff):
+    """A target that has the ticket takes the image once its source has let go, without a write.
+    It then keeps others out until it closes."""
+    closes = [entry.start for entry in history.handles[handoff.handle].requests if entry.kind == "close"]
+    let_go = min([*closes, gone_at(history, handoff.host, handoff.start)])
+    for start in history.by_file[handoff.file]:
+        if start.kind == "start_qemu" and start.host == handoff.target and handoff.end < start.start:
+            for entry in history.handles[start.handle].requests:
+                if entry.kind == "close" and let_go < entry.start:
+                    yield entry.start
+
+
 def check_handoffs(history):
     """No third host gets in before the successor has tried, has failed, or has had its minute."""
-    for handoff in history.by_kind["handoff"]:
+    for handoff in names(history):
         attempts = [
             entry
             for entry in history.by_file[handoff.file]
@@ -124,10 +146,11 @@ def check_handoffs(history):
             [
                 handoff.start + HANDOFF_SECONDS,
                 gone_at(history, handoff.target, handoff.start),
+                *ends_of_idle_successors(history, handoff),
                 *(
                     entry.start
                     for entry in history.by_file[handoff.file]
-                    if entry.kind == "cancel_handoff" and entry.end > handoff.start
+                    if entry.kind in CANCELS and entry.end > handoff.start
                 ),
                 *(
                     entry.start
@@ -185,6 +208,21 @@ def explains(history, claim, refusal):
     return history.untroubled_time(refusal.host, stuck_until, refusal.start) < deadline
 
 
+def is_kept_by_a_ticket(history, refusal):
+    """Its name keeps third hosts out until it is taken up or cancelled, or its minute is over."""
+    entries = [entry for entry in history.by_file[refusal.file] if entry.start < refusal.start]
+    vouch = next((entry for entry in reversed(entries) if entry.kind == "vouch"), None)
+    if not vouch or refusal.host == vouch.host or any(
+        entry.ok
+        and vouch.end < entry.start
+        and (entry.kind in CANCELS or (entry.kind in ("lock", "write") and entry.host == vouch.host))
+        for entry in entries
+    ):
+        return False
+    let_go = max(vouch.end, history.handles[vouch.result].requests[-1].end)
+    return history.untroubled_time(refusal.host, let_go, refusal.start) < history.settings.reclaim_deadline
+
+
 def arrived_on_a_fenced_host(history, refusal):
     """An export that never got its lease shows as refused, also if its own host was fenced."""
     handle = history.handles.get(refusal.handle)
@@ -228,6 +266,8 @@ def check_refusals(history):
                 yield Violation("P5", "EBUSY for a write under its own lock", (refusal,))
             elif any(explains(history, claim, refusal) for claim in others):
                 history.tally["refusals of a held image"] += 1
+            elif is_kept_by_a_ticket(history, refusal):
+                history.tally["refusals of an image that a ticket kept"] += 1
             elif history.met_a_shrink(refusal):
                 history.tally["refusals after a peer's shrink"] += 1
             else:

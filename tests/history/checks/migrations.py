@@ -15,6 +15,33 @@ def check_stale_guests(history):
             yield Violation("P4", "a guest with old memory wrote", (resume,))
 
 
+def first_refusal(requests):
+    """Among those up to the first write or close."""
+    for entry in requests:
+        if entry.error == "EBUSY":
+            return entry
+        if entry.kind in ("write", "close"):
+            break
+    return None
+
+
+def check_rightful_guests(history):
+    """With locks and on sockets, a target with its source's ticket gets the image, and so does
+    the source of a cancelled migration."""
+    for right in history.by_kind["rightful"]:
+        history.tally["rightful guests run"] += 1
+        refusal = first_refusal(
+            entry
+            for entry in history.by_file[right.file]
+            if entry.handle and entry.host == right.host and entry.start > right.start
+        )
+        if refusal and not any(
+            history.trouble(host).touching(right.result, refusal.end)
+            for host in (right.host, right.target)
+        ):
+            yield Violation("P4", "a guest with a good ticket was refused", (right, refusal))
+
+
 def check_arrivals(history):
     """A guest with no locks gets the image that it was named for. After a cancellation, its
     source goes on."""
@@ -34,7 +61,6 @@ def check_arrivals(history):
     for cancel in (entry for entry in history.by_kind["cancel_handoff"] if entry.ok):
         source = history.handles[cancel.handle]
         history.tally["migrations without locks cancelled"] += 1
-        after = next((entry for entry in source.requests if entry.start > cancel.end), None)
-        if after and after.error == "EBUSY":
+        if after := first_refusal(entry for entry in source.requests if entry.start > cancel.end):
             if not history.trouble(cancel.host).touching(source.opened.start, after.end):
                 yield Violation("P4", "a source let go after a cancellation", (cancel, after))

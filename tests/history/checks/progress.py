@@ -65,7 +65,10 @@ def is_expected(history, entry):
     handle = history.handles.get(entry.handle)
     if handle and handle.handoff and handle.handoff.start < entry.start:
         return True
-    if entry.kind in ("handoff", "vouch"):  # the other host may be down
+    if entry.kind == "vouch":  # the source may be silent, or have lost the image
+        source = history.handles[entry.result].opened
+        return bool(history.trouble(source.host).touching(source.start, entry.end))
+    if entry.kind == "handoff":  # the successor may be down
         return bool(
             history.trouble(entry.target).touching(
                 entry.start - history.settings.reclaim_deadline, entry.end

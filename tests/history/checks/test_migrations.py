@@ -74,6 +74,65 @@ def source_is_refused_after_a_cancellation(story, falsified):
     source.write(error="EBUSY" * falsified)
 
 
+def vouch(source, **fields):
+    source.story.add("h1", "vouch", file=FILE, target="h0", result=source.entry.id, **fields)
+    return source
+
+
+@STORIES.of("P4", migrations.check_rightful_guests)
+def target_with_a_ticket_is_refused_its_lock(story, falsified):
+    vouch(story.holder("h0")).do("close")
+    story.fault("kill", "h2" if falsified else "h0")
+    target = story.open("h1")
+    story.add("h1", "rightful", file=FILE, target="h0", result=0)
+    target.do("lock", error="EBUSY")
+
+
+@STORIES.of("P4", migrations.check_rightful_guests)
+def target_on_a_socket_is_refused(story, falsified):
+    target = story.open("h1", "export")
+    story.add("h1", "rightful", file=FILE, target="h0", result=0)
+    target.write(error="EBUSY" * falsified)
+
+
+@STORIES.of("P8", progress.check_errors)
+def healthy_holders_ticket_is_not_taken(story, falsified):
+    story.fault("pause", "h0")
+    story.wait(6 if falsified else 0)
+    vouch(story.holder("h0"), error="h0 holds the image, but is silent")
+
+
+@STORIES.of("P4", leases.check_handoffs)
+def third_host_slips_past_a_ticket(story, falsified):
+    vouch(story.holder("h0")).do("close")
+    if not falsified:
+        story.add("h1", "withdraw", file=FILE)
+    story.holder("h2")
+
+
+@STORIES.of("P4", leases.check_handoffs)
+def name_ends_with_a_target_that_cannot_have_had_the_image(story, falsified):
+    source, target = vouch(story.holder("h0")), story.open("h1")
+    target.do("start_qemu")
+    for image in (target, source) if falsified else (source, target):
+        image.do("close")
+    story.holder("h2")
+
+
+@STORIES.of("P5", leases.check_refusals)
+def tickets_name_outlasts_its_cancellation(story, falsified):
+    vouch(story.holder("h0")).do("close")
+    story.add("h1", "withdraw", file=FILE, error="" if falsified else "ENOTCONN")
+    story.add("h2", "unlink", file=FILE, error="EBUSY")
+
+
+@STORIES.of("P5", leases.check_refusals)
+def tickets_name_outlasts_its_minute(story, falsified):
+    vouch(story.holder("h0")).do("close")
+    story.wait(66 if falsified else 59)
+    story.add("h2", "unlink", file=FILE, error="EBUSY")
+
+
 @STORIES.of("P4", migrations.check_stale_guests)
 def source_writes_behind_its_target(story, falsified):
     story.add("h0", "resume", result="written" if falsified else "refused")

@@ -117,6 +117,7 @@ CHECKS = [
     *resumes.CHECKS,
     migrations.check_stale_guests,
     migrations.check_arrivals,
+    migrations.check_rightful_guests,
     leases.check_read_only_guests,
     commands.check_copies,
     deadlines.check_takeovers,

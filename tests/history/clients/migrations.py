@@ -19,6 +19,27 @@ def note_move(how, source, target):
     target.mount.recorder.event("moved", target=how, result=[source.through, target.through])
 
 
+def note_right(guest, other, since):
+    """That guest is about to run, with current memory, in a migration that began then."""
+    guest.mount.recorder.event("rightful", file=guest.file, target=other.mount.recorder.host, result=since)
+
+
+@contextlib.contextmanager
+def ticket_left(source, mount):
+    """As the manual says, a migration that fails is followed by `--cancel`."""
+    try:
+        source.vouch_on(mount, "--ticket", source.ticket())
+        yield
+    except OSError:
+        withdraw(source, mount)
+        raise
+
+
+def withdraw(source, mount):
+    with contextlib.suppress(OSError):
+        source.withdraw_from(mount)
+
+
 class MigratingGuest(MultiHostUser):
     """A guest on the fast path with a deep queue, which migrates until something fails. Then its
     image is read through the mount of another host."""
@@ -34,6 +55,7 @@ class MigratingGuest(MultiHostUser):
             GuestIo(source, self.choices, 0).take()
             for _ in range(self.choices.randint(1, 6)):
                 self.work(source)
+                began = self.clock.now()
                 is_between_drivers = self.choices.random() < 0.3  # so no ring brings its ticket
                 target = self.export(exports, path, source, is_between_drivers)
                 target.wait_until_connected()
@@ -41,7 +63,9 @@ class MigratingGuest(MultiHostUser):
                 if is_between_drivers:
                     memory = b""
                 if self.choices.random() < 0.15:
+                    note_right(source, target, began)
                     return self.cancel(source, target, memory)
+                note_right(target, source, began)
                 target.arrive(memory, source)
                 io = GuestIo(target, self.choices, 0)
                 io.take()
@@ -59,11 +83,13 @@ class MigratingGuest(MultiHostUser):
         source.fsync()
         source.end()
         target.resume(memory)
+        if not memory:
+            withdraw(source, target.mount)
 
     def export(self, exports, path, source=None, needs_a_ticket=False):
         with self.mount(but=source and source.mount.recorder.host) as mount:
             if needs_a_ticket:
-                source.leave_ticket_on(mount)
+                exports.enter_context(ticket_left(source, mount))
             disk = ExportedImage(mount, path, self.settings.end, incoming=bool(source))
         return exports.enter_context(disk)
 
@@ -83,7 +109,7 @@ class MigratingGuest(MultiHostUser):
 
 
 class MigratingGuestWithoutLocks(MultiHostUser):
-    """A guest on the mount whose QEMU takes no locks, as Proxmox's. Only a name lets it move."""
+    """A guest on the mount whose QEMU takes no locks, as Proxmox's. Only `--from` lets it move."""
 
     def use(self, path):
         with contextlib.suppress(OSError):
@@ -114,9 +140,8 @@ class MigratingGuestWithoutLocks(MultiHostUser):
         """Returns the image on which it runs, if it has moved."""
         old, new = (GuestIo(image, self.choices, self.settings.pace) for image in (source, target))
         through = self.choices.choice([source, target]).mount
-        if through is source.mount:
-            source.hand_off(target.mount.recorder.host, "--name-only")
-        source.expect_on(target.mount)
+        source.hand_off(target.mount.recorder.host, "--name-only", through=through)
+        source.vouch_on(target.mount, "--from", source.mount.recorder.host)
         target.as_a_target()
         # Only a real QEMU may write through a descriptor under which the file has shrunk.
         reopens = source.can_resize = self.choices.random() < 0.5
@@ -126,12 +151,15 @@ class MigratingGuestWithoutLocks(MultiHostUser):
         source.fsync()
         if self.choices.random() < 0.15:
             source.cancel_handoff()
+            source.find_end()  # as QEMU has done after its open, and after each resize
+            source.find_end()  # `cont`
             if self.choices.random() < 0.3:
                 self.try_to_write(target)
             old.take()
+            target.resume(takes_locks=False)
             return None
         if reopens:  # as under -drive, but here by another process
-            source.expect_on(target.mount)
+            source.vouch_on(target.mount, "--from", source.mount.recorder.host)
             target = qemu.enter_context(target.reopen(os.O_RDWR | os.O_DIRECT)).as_a_target()
             new = GuestIo(target, self.choices, self.settings.pace)
         target.find_end()
@@ -176,14 +204,18 @@ class MigratingGuestWithLocks(MigratingGuest):
             self.run_on(source)
             for _ in range(self.choices.randint(1, 4)):
                 self.work(source)
+                began = self.clock.now()
                 target = self.start(running, path, source)
                 GuestIo(source, self.choices, 0).run(5, self.stopped)
                 source.depart()
                 if self.choices.random() < 0.2:
+                    note_right(source, target, began)
                     source.come_back()
                     GuestIo(source, self.choices, 0).take()
+                    withdraw(source, target.mount)  # the target has its ticket, and keeps it
                     stale.append(target)
                 else:
+                    note_right(target, source, began)
                     self.run_on(target)
                     note_move("with locks", source, target)
                     stale.append(source)
@@ -203,7 +235,7 @@ class MigratingGuestWithLocks(MigratingGuest):
             image = ExportedFile(mount, path, flags, self.exports[host])
         running.enter_context(image)
         if source:
-            source.leave_ticket_on(mount)
+            running.enter_context(ticket_left(source, mount))
         return running.enter_context(image.in_a_qemu(*["-incoming"] * bool(source)))
 
     def run_on(self, image):

@@ -213,7 +213,7 @@ class Image(contextlib.AbstractContextManager):
         return self
 
     def as_a_target(self):
-        """Only a QEMU with -incoming can use a name."""
+        """A QEMU with -incoming, which takes the ticket that was left on its host."""
         with self._request("start_qemu"):
             pass_to_a_target(self.descriptor)
         return self
@@ -231,12 +231,13 @@ class Image(contextlib.AbstractContextManager):
             self.handle, self._departed = answer["id"], False
         self.lock("lock")
 
-    def resume(self):
+    def resume(self, takes_locks=True):
         """`cont` on a guest whose memory is older than the disk. It must not get to write."""
         with self.mount.recorder.request("resume", path=self.path) as answer:
             answer["result"] = "refused"
             with contextlib.suppress(OSError):
-                self._set_lease_byte("lock", fcntl.F_RDLCK)
+                if takes_locks:
+                    self._set_lease_byte("lock", fcntl.F_RDLCK)
                 self._put(0, b"?" * stamps.SECTOR)
                 answer["result"] = "written"
 
@@ -277,17 +278,19 @@ class Image(contextlib.AbstractContextManager):
         with self._request("handoff", target=successor):
             run_atsfs("handoff", path, "--to", successor, *options)
 
-    def leave_ticket_on(self, mount):
-        """This guest's, for the next QEMU to arrive on that host."""
+    def ticket(self):
         with self.mount.recorder.request("ticket", path=self.path):
-            ticket = run_atsfs("ticket", f"{self.mount.mountpoint}/{self.path}").strip()
-        with mount.recorder.request("vouch", file=self.file, path=self.path, target=self.mount.recorder.host):
-            run_atsfs("handoff", f"{mount.mountpoint}/{self.path}", "--here", "--ticket", ticket)
+            return run_atsfs("ticket", f"{self.mount.mountpoint}/{self.path}").strip()
 
-    def expect_on(self, mount):
+    def vouch_on(self, mount, *word):
         """Names that host, and leaves this guest's ticket for the next QEMU to arrive there."""
-        with self._request("handoff", target=mount.recorder.host):
-            run_atsfs("handoff", f"{mount.mountpoint}/{self.path}", "--here", "--from", self.mount.recorder.host)
+        source = {"target": self.mount.recorder.host, "result": self.handle}
+        with mount.recorder.request("vouch", file=self.file, **source):
+            run_atsfs("handoff", f"{mount.mountpoint}/{self.path}", "--here", *word)
+
+    def withdraw_from(self, mount):
+        with mount.recorder.request("withdraw", file=self.file):
+            run_atsfs("handoff", f"{mount.mountpoint}/{self.path}", "--cancel")
 
     def _open(self, flags):
         return os.open(self.path, flags, 0o644, dir_fd=self.mount.root)
