@@ -2,4 +2,4 @@
 
 // Raise it when anything that is saved changes its layout or its meaning, and then run
 // tests/tree/test_saved_layouts.py as a program. That test notices the first, but not the second.
-const uint32_t atsfs::saved_state_version = 14;
+const uint32_t atsfs::saved_state_version = 15;
