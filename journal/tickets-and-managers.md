@@ -46,7 +46,7 @@ one that was plugged in.
 **Keeping the mark current.** We first meant to ask for tickets only when libvirt rewrites a domain's status. But a
 guest on a socket gets a new ticket when its kernel takes the disk over from its firmware, of which libvirt knows
 nothing. Running `atsfs` each second for 125 domains would cost 125 processes and lookups on the LUN. So one process
-asks the control socket, which answers from memory: once a second, and 20 times a second just after a change of status.
+asks the control socket, which answers from memory: once a second, and ten times a second just after a change of status.
 
 **The first mark** came from that process too, at first. On the guide's emulated hosts it took so many seconds to start
 that the first migration was refused. So `started` itself launches the `virsh` that sets the mark, and libvirt runs that

@@ -19,9 +19,9 @@ from .commands import PATIENCE_SECONDS, can_migrate, detach
 from .disk_lists import list_of, write_list
 from .domains import MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, read_status, running_names, written_images
 
-TICK_SECONDS = 0.05
+TICK_SECONDS = 0.1
 # A new ticket mostly comes just after libvirt has noted some change. At other times we ask seldom.
-ALERT_SECONDS, POLL_SECONDS, RETRY_SECONDS = 2, 1, 2
+ALERT_SECONDS, POLL_SECONDS, RETRY_SECONDS = 1, 1, 2
 
 
 def guests_of(answer: dict) -> list[dict]:
