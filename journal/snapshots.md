@@ -103,8 +103,8 @@ mask is still empty, and the new version would hide it.
   equal. So did adding reads and writes through versions. So a file with no versions sends the same commands at the same times.
 - In the simulation a first write over older data takes two round trips, on the core and on a worker. An overwrite takes one, and
   so does a write into a hole. Nothing has been timed on real processes.
-- 1,500 seeds in which users also take, read and remove snapshots, under every fault, found nothing. Each new guard has a
-  directed scenario or an exhaustive test that fails without it.
+- 1,500 seeds in which users also take, read and remove snapshots, under every fault, found nothing. When other changes had shifted their timing, one of them found
+  [a restart that hung](bugs/a-restart-scrubbed-versions-before-its-journal.md). Each new guard has a directed scenario or an exhaustive test that fails without it.
 - A wrong guess: at seven operations the exhaustive test reported that closing a gap between branches misleads a clone. The test
   had given the clone the new table with its old leaves. A clone reads the table once, before any leaf, and that rule turns out to
   be needed for safety, not only for speed.

@@ -465,9 +465,11 @@ Task<Status> Content::publish() {
 }
 
 Task<Status> Content::finish() {
-  // Else the next tenure would scrub, and free it.
+  // Else the next tenure would scrub, and free it. With versions that is left to it: there a scrub
+  // needs records, and an adopted tenure can end before this host's journal has started.
+  const bool needs_records = map_->is_versioned() && guard("release_leaves_versions_unscrubbed");
   const bool has_reserved = keeps_reservation_ && root().mapped_end > root().size_in_blocks();
-  if (has_reserved || failed_end_ > 0) (void)co_await scrub();
+  if ((has_reserved && !needs_records) || failed_end_ > 0) (void)co_await scrub();
   if (root().unclean && !scrub_due_ && failed_end_ == 0) map_->amend_root().unclean = false;
   touched_ = is_marked_as_changed_ = false;
   CO_TRY(co_await publish());

@@ -251,6 +251,29 @@ SCENARIO(a_crash_anywhere_in_a_snapshot_and_its_first_writes_loses_nothing) {
   }
 }
 
+// The file ends within a MiB that the snapshot shares, so its scrub needs a version.
+SCENARIO(a_restart_that_keeps_nothing_gives_back_a_file_with_snapshots) {
+  const WithSnapshots feature;
+  SnapshotStage stage(small_cluster(seed, 2));
+  stage.must(stage.take("first"));
+  stage.must(stage.image.truncate(page_bytes));
+  stage.must(stage.image.write(0, 2 * page_bytes));
+  stage.must(stage.image.truncate(page_bytes));
+  stage.must(stage.take("second"));
+  stage.must(stage.image.reserve(3 * block_bytes, 1, true));
+  stage.must(stage.image.reserve(block_bytes, 1, true));
+  stage.faults.crash(stage.life(0));
+  stage.cluster.machine(0).mount.inherited_files = {{stage.image.id(), {}}};
+  const Life& heir = stage.cluster.start(0);
+  stage.cluster.machine(0).mount.inherited_files.clear();
+  stage.cluster.run_for(1min);
+  require(heir.is_serving(), "P5", "the restart never ended");
+  CheckedFile& next = stage.move_to(1);
+  stage.must(next.truncate(4 * block_bytes));
+  stage.must(next.verify(), "P1");
+  stage.finish({});
+}
+
 SCENARIO(a_snapshot_that_failed_but_landed_is_whole) {
   const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 2));
