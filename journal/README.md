@@ -36,6 +36,10 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [One version for all saved state](saved-state.md)
 - [One verdict, and resuming after a takeover](resume.md)
 - [A verdict binds the guest](binding-the-guest.md)
+- [Filling the journals](filled-journals.md)
+- [Snapshots: several versions of a MiB](snapshots.md)
+- [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
+- [Tickets: one rule for stale guests](tickets.md)
 
 ## The device
 
@@ -51,6 +55,11 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [When the array may have lost its cache, or is an older clone](lost-cache.md)
 - [Kernel devices: pass-through on each path, and no io_uring](kernel-devices.md)
 - [Linux LIO: two defects that a first test missed](linux-lio.md)
+- [What no host can cure, between it and the array](incurable-on-the-array.md)
+- [One initiator name on two machines](initiator-names.md)
+- [A budget of keys](key-budget.md)
+- [A map of iSCSI paths only says where to log in](own-logins-for-maps.md)
+- [Noticing a rollback to just after a heartbeat](recent-changes.md)
 
 ## Front ends and tools
 
@@ -71,6 +80,9 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Checking a volume that is in use](check-in-use.md)
 - [What a repair may decide](repair.md)
 - [Telling a wiped root page from one that was never written](wiped-root.md)
+- [How tickets travel in rings and under libvirt](tickets-and-managers.md)
+- [Tickets on the mount and on file exports](tickets-on-files.md)
+- [Faults of files that no host can cure](what-no-host-can-cure.md)
 
 ## Speed
 
@@ -105,6 +117,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Corking libiscsi's socket](iscsi-batching.md). **No longer holds.**
 - [How large a discard an export takes](discard-limit.md)
 - [At the limits of the format](beyond-48-hosts.md)
+- [Writes to part of a page](small-writes.md)
 
 ## The test equipment
 
@@ -113,6 +126,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The simulated SAN: threads, locks and files](san-threads-and-files.md)
 - [Making `--latency 200us` add 200 us](san-latency.md)
 - [Two faults of the emulator that looked like ours](test-guests.md)
+- [Budgets by count](budgets.md)
+- [One queue for all tests](test-queue.md)
 
 ## The code
 
