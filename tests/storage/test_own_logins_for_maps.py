@@ -68,10 +68,11 @@ def test_the_commands_work_on_a_map_with_one_admitted_name_and_mutual_chap(cast)
 def test_two_machines_with_one_iscsi_name_and_host_name_fence_each_other(cast, array):
     lab = cast.lab(hosts=0, cache="protected", grace="15s", stale_window="600s",
                    san_options={"portals": 2} | ({"reservations": array} if array != "nexus" else {}))
-    first, twin = (boot(cast, lab.directory / name, lab.san.urls) for name in ("first", "twin"))
+    first = boot(cast, lab.directory / "first", lab.san.urls)
     mount(first)
     write = f"dd bs={SECTORS * 512} iflag=fullblock conv=notrunc status=none of=/mnt/image"
-    first.run(f"mkfifo /tmp/go; head -c {SECTORS * 512} /dev/urandom > /tmp/old; cat /tmp/old /tmp/old > /mnt/image; "
+    first.run("dd if=/dev/urandom of=/mnt/image bs=64k count=1 conv=fsync")
+    first.run(f"mkfifo /tmp/go; head -c {SECTORS * 512} /dev/urandom > /tmp/old; "
               f"cat /tmp/old /tmp/go /tmp/old | {write} &")
 
     def writes():
@@ -83,6 +84,7 @@ def test_two_machines_with_one_iscsi_name_and_host_name_fence_each_other(cast, a
     first.run(": > /tmp/go")
     lab.san.wait_until_held()
     first.guest.qmp("stop")
+    twin = boot(cast, lab.directory / "twin", lab.san.urls)  # only now, since the kernels end each other's sessions
     mount(twin)
     twin.run("head -c 65536 /dev/zero | tr '\\0' B > /tmp/new; dd if=/tmp/new of=/mnt/image bs=64k conv=notrunc,fsync")
     lab.san.clear()
