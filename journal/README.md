@@ -40,6 +40,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Snapshots: several versions of a MiB](snapshots.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
 - [Tickets: one rule for stale guests](tickets.md)
+- [Freeing has a pace, and shares its visits](freeing-pace.md)
 
 ## The device
 

@@ -1,0 +1,51 @@
+# Freeing has a pace, and shares its visits
+
+**Result.** All hosts together have about six steps of freeing under way, and one visit to a region frees every waiting file's blocks there.
+In the simulation a trim by 16 hosts took a guest's p99 from 0.29 to 5.8 ms without the pace, and less than doubles it with it.
+
+## The problem
+
+Each host ran 8 jobs of 16 regions at once, and nothing slowed them. On c9a541fd a trim by 48 hosts took guests' p99 from 5.6 to 275 ms, on an array of
+30,000 commands a second. A scattered MiB cost 7 to 28 commands, or 180 where the region was dirty, since giving a region back zeroed all its dirty blocks. So 1,000 deleted
+images took seven hours, while the daemon said that under 1% of them was waiting.
+
+The limit: 25 TiB in two hours is 3,641 MiB a second. The target array has 55,000 commands a second to spare, so a MiB may cost about eight if half of those are to stay unused.
+A visit is a read, three compare-and-writes, a journal page in two copies and an unmapping: seven commands, five of them in series.
+
+## The pace
+
+| Option | Verdict |
+|---|---|
+| A rate in commands a second | It must be set for each array. Not built. |
+| Each host backs off when answers are slow, as the filler does | It needs a queue before it acts, and 120 hosts with one visit each are still too many. Not built. |
+| Hosts take turns | Fewer checkpoints and no races for regions, but they have no common clock, and a trim would wait behind hours of deleting. Not built. |
+| **A fixed number of steps in flight, for all hosts** | Chosen. The rate is that number over the latency, so it follows the array with nothing to measure. A guest queues behind at most those steps. |
+
+A host's share comes from `pending_frees` in the slots, which older hosts announce too. The flag `tidying` would not do: 119 hosts with a trickle of discards would leave
+the one that deletes 1,000 images a 120th. For its first three heartbeats a host assumes that all are freeing, since a fleet trims by the clock and nobody has heard yet.
+If no step has ended for a heartbeat another is let in, because a step can wait for a write that waits for space.
+
+The bound is on the queue, and not on the ratio. On a simulated array of 30,000 commands a second with a calm p99 of only 0.31 ms, the same trim gave 0.72 ms.
+
+## Sharing visits
+
+Eight files that grew side by side, in regions of eight blocks, were deleted in the simulation. Their 4,800 blocks took 33,756 commands alone, and under 9,600 with shared visits.
+
+We first meant to have one elevator over the regions. A trim of ten blocks would then wait minutes for the lap of a large deletion. So each batch walks its own list, serves
+the others wherever it stops, and sets out from the last region visited, which keeps batches of one size together. 32 batches of 32,768 blocks are four blocks for each region of 256 TiB.
+They take 13 MiB; the set of freeable blocks alone would have taken 40, so it became two vectors.
+
+Only what was freed is zeroed now, and only if that leaves the whole region zeroed. Otherwise one UNMAP takes it all, and the next owner zeroes. UNMAP everywhere would have
+cost zeroed regions their flag, and their next owner a command for each free run.
+
+## Blocks that are discarded in pieces
+
+Workers write without telling the core, so an exact record of discarded pages would have cost every write something. The record is only a hint, and the block is read before it goes.
+It is forgotten at a release, and holds 1,024 blocks of a file. A guest's next `fstrim` covers what that misses.
+
+## Wrong guesses
+
+- We counted a job's blocks only before it took its lease. A file that this host had just deleted then counted as empty, and eight of those filled the line for small jobs: 1,823 of 16,797 blocks were reported.
+- The race of an unmount with a free now shows in one seed of 250, where it showed in one of 70. Its mutation runs 1,500 seeds in place of 300.
+
+Idle hosts do not take deleted files from a busy one. With one budget for all hosts, that would gain nothing.
