@@ -21,6 +21,7 @@ Most of that was the hash. A thread with over four in flight now hashes one writ
 | Who | Rule |
 |---|---|
 | This host, by a change that ended later or has no answer yet, on any thread | Each thread lists its changes in flight and its last 256. An overlap, or a list that does not reach back far enough, disqualifies a write |
+| A guest, in its memory, while the write is in flight | A witness is sent from a copy: see [that bug](bugs/a-guests-changing-memory-fenced-its-host.md). The times above are from before it |
 | A peer, after a release | Any claim that has ended since disqualifies it. The claim is then the witness, by its version |
 | A peer, after a release whose answer was lost | The claim's sector is read. We first let any unanswered claim disqualify, but an outage lasts long enough for one to be asked for |
 | A peer, after a takeover under timed fencing | The slot is read again, and must still be live |

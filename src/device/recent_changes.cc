@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "base/hooks.h"
 #include "device/scsi/lun_traits.h"
@@ -13,7 +14,7 @@ namespace {
 
 constexpr uint64_t most_hashed_sectors = 8;
 constexpr size_t most_writes_read = 4, most_claims_read = 2;
-// On a thread that has many writes in flight, since the hash is most of what a witness costs.
+// On a thread that has many writes in flight, since a witness costs a copy and a hash.
 constexpr uint64_t writes_for_each_witness = 8;
 // A sector whose read never ends must not keep every path down for good.
 constexpr uint32_t most_failed_looks = 4;
@@ -50,13 +51,26 @@ RecentChanges::Change::~Change() {
       std::exchange(log_.ended[log_.count++ % log_.ended.size()], entry_).ended;
 }
 
-void RecentChanges::Change::note_written(Buffers content) {
-  const uint64_t sectors = std::min(content[0].iov_len / sector_bytes, most_hashed_sectors);
-  const bool is_busy = log_.in_flight.size() > most_writes_read;
-  if (sectors == 0 || (is_busy && log_.count % writes_for_each_witness != 0)) return;
+Buffers RecentChanges::Change::steady(Buffers content) {
+  const std::span first(static_cast<const uint8_t*>(content[0].iov_base), content[0].iov_len);
+  const size_t bytes = std::min(first.size() / sector_bytes, most_hashed_sectors) * sector_bytes;
+  const bool is_chosen = log_.in_flight.size() <= most_writes_read ||
+                         ++log_.writes_begun % writes_for_each_witness == 0;
+  if (!is_chosen || bytes == 0 || content.size() >= IOV_MAX) return content;
+  copy_ = std::make_unique_for_overwrite<uint8_t[]>(bytes);
+  std::ranges::copy(first.first(bytes), copy_.get());
+  pieces_.reserve(content.size() + 1);
+  pieces_.push_back({copy_.get(), bytes});
+  if (first.size() > bytes) pieces_.push_back(as_iovec(first.subspan(bytes)));
+  pieces_.insert(pieces_.end(), content.begin() + 1, content.end());
+  return guard("witness_is_sent_from_a_copy") ? Buffers(pieces_) : content;
+}
+
+void RecentChanges::Change::make_witness(std::span<const uint8_t> first_sectors) {
+  if (first_sectors.empty()) return;
   entry_.kind = Entry::Kind::write;
-  entry_.hashed_sectors = uint8_t(sectors);
-  entry_.hash = XXH3_64bits(content[0].iov_base, sectors * sector_bytes);
+  entry_.hashed_sectors = uint8_t(first_sectors.size() / sector_bytes);
+  entry_.hash = hash_of(first_sectors);
 }
 
 Task<Result<bool>> RecentChanges::watch_swap(Sector sector, const SectorBytes& expected,
@@ -66,11 +80,10 @@ Task<Result<bool>> RecentChanges::watch_swap(Sector sector, const SectorBytes& e
   const bool dates_the_lun = !mark_.version_of || sector == mark_.sector;
   if (dates_the_lun || !version) {
     const Result<bool> has_won = co_await std::move(swap);
-    const iovec content = as_iovec(desired);
     if (has_won == true && dates_the_lun) {
       dated_through_ = std::max(dated_through_, change.entry_.began);
     } else if (has_won == true) {
-      change.note_written({&content, 1});  // it is part of a page of data
+      change.make_witness(desired);  // it is part of a page of data
     }
     co_return has_won;
   }
@@ -164,8 +177,8 @@ Task<Result<bool>> RecentChanges::has_given_nothing_away(Path& path) {
 
 Task<bool> NotingChannel::write(Sector first, Buffers from) {
   RecentChanges::Change change(changes_, worker_, {first, total_bytes(from) / sector_bytes});
-  const bool is_written = co_await channel_.write(first, from);
-  if (is_written) change.note_written(from);
+  const bool is_written = co_await channel_.write(first, change.steady(from));
+  if (is_written) change.note_written();
   co_return is_written;
 }
 

@@ -34,7 +34,7 @@ class RecentChanges {
     mutable std::mutex mutex;
     std::vector<const Entry*> in_flight;
     std::array<Entry, 256> ended;  // a ring
-    uint64_t count = 0;
+    uint64_t count = 0, writes_begun = 0;
     uint64_t forgotten_through = 0;  // when the last entry ended that has left the ring
   };
 
@@ -46,14 +46,21 @@ class RecentChanges {
     Change(const Change&) = delete;
     ~Change();
 
-    void note_written(Buffers content);
+    // What to send in place of `content`. A guest may change its memory in flight, so a witness's
+    // first sectors go from a copy.
+    Buffers steady(Buffers content);
+    void note_written() { make_witness({copy_.get(), copy_ ? pieces_[0].iov_len : 0}); }
 
    private:
     friend class RecentChanges;
 
+    void make_witness(std::span<const uint8_t> first_sectors);
+
     RecentChanges& changes_;
     Log& log_;
     Entry entry_;
+    std::unique_ptr<uint8_t[]> copy_;
+    std::vector<iovec> pieces_;
   };
 
   RecentChanges(Runtime& runtime, size_t workers) : runtime_(runtime), logs_(1 + workers) {}

@@ -104,6 +104,42 @@ TEST(RecentChanges, NorIsALaterChangeOfItsOwn) {
   EXPECT_TRUE(zeroed.outlasts_a_new_session());
 }
 
+TEST(RecentChanges, NorIsMemoryThatAGuestChangesInFlight) {
+  expect_guarded("witness_is_sent_from_a_copy", [] {
+    Rig rig;
+    Bytes memory(16 * sector_bytes, 2);
+    const iovec piece = as_iovec(memory);
+    const auto busy = rig.array.inject({Effect::busy, {.operations = {Operation::write}}});
+    const auto written = rig.start(rig.host.write({data}, {&piece, 1}, Lane::data));
+    std::ranges::fill(memory, 3);
+    rig.array.clear(busy);
+    const auto held = rig.hold_next(Operation::write, Effect::hold_reply, "a");
+    rig.world.run_for(200ms);
+    std::ranges::fill(memory, 2);
+    rig.array.clear(held);
+    rig.world.run_for(200ms);
+    EXPECT_TRUE(*written && **written);
+    EXPECT_EQ(rig.on_medium(data + 15), 3);
+    return rig.outlasts_a_new_session();
+  });
+}
+
+TEST(RecentChanges, NoReadGetsPastTheNoticeOfARollbackThatKeepsItsSession) {
+  expect_guarded("reply_behind_a_reset_is_not_believed", [] {
+    Rig rig;
+    rig.put(data, 0);
+    EXPECT_TRUE(rig.world.run(rig.join("b", Rig::key_of(2)).reset()));
+    const auto notice = rig.hold_next(Operation::read, Effect::hold_reply, "a");
+    rig.start(Rig::first_byte(rig.host, data));
+    rig.hold_next(Operation::read, Effect::hold_reply, "a");
+    const auto behind = rig.start(Rig::first_byte(rig.host, data));
+    rig.array.clear(notice);
+    rig.world.run_for(1ms);
+    rig.release_everything();
+    return failed_with(behind->value(), Code::fenced);
+  });
+}
+
 TEST(RecentChanges, AHeartbeatRelievesTheWitnesses) {
   Rig rig;
   EXPECT_EQ(rig.world.run(Rig::swap(rig.host, slot, 0, 1)), true);

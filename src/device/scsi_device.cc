@@ -191,8 +191,9 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Route route) {
 Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Route route) {
   const Extent extent{first, total_bytes(from) / sector_bytes};
   RecentChanges::Change change(recent_, the_core, extent);
-  CO_ASSIGN(Reply reply, co_await run_durably(scsi::write(first, from), route, extent, from));
-  if (reply.outcome == Outcome::good) change.note_written(from);
+  const Buffers sent = change.steady(from);
+  CO_ASSIGN(Reply reply, co_await run_durably(scsi::write(first, sent), route, extent, sent));
+  if (reply.outcome == Outcome::good) change.note_written();
   if (is_too_long(reply, from)) co_return co_await write(first, from, route);
   co_return scsi::to_status(reply, "write to the LUN");
 }

@@ -307,6 +307,11 @@ Task<Result<Reply>> PathSet::send(Command command, Route route) {
         continue;
       }
     }
+    // It came behind the notice of a reset, which may be all that shows of a rollback.
+    if (link->may_outlive_a_reset && reply.outcome == Outcome::good && !reservation_out &&
+        guard("reply_behind_a_reset_is_not_believed")) {
+      continue;
+    }
     const bool is_cut_short = scsi::is_cut_short(command, reply);
     scsi::Remedy remedy = is_cut_short ? scsi::Remedy::retry : scsi::remedy_for(reply);
     if (remedy == scsi::Remedy::none) co_return reply;
