@@ -185,6 +185,9 @@ def test_a_hidden_caller_has_only_the_rights_that_its_request_shows(hidden_from_
         os.chown(image, user, group)
         assert caller.ask("open('d/image', 'r+').close()") == answer
     assert start_program(host).ask("open('d/image', 'r+').close()") is None
+    os.chown(image, 0, TENANT)
+    capable = start_program(host).do(BECOME_NOBODY).do(f"keep_only({1 << CAPABILITIES['dac_override']})")
+    assert capable.ask("open('d/image', 'r+').close()") == "EACCES"
 
 
 def test_the_groups_count_when_a_program_of_roots_asks_for_its_real_user(new_lab, start_program):

@@ -1307,12 +1307,9 @@ def test_a_guest_that_was_forced_off_stops_no_migration_once_it_has_ended(cast):
     guest.kill()
     lab.wait_for_release("disk")
     source = writing(cast.qemu(blockdev(there)), "B")
-
-    def start_a_target():
-        target = cast.target(blockdev(here))
-        return target.status() == "inmigrate" and target
-
-    assert source.migrates_to(wait_until(start_a_target, "a target to start", 60))
+    target = cast.target(blockdev(here))
+    assert source.migrates_to(target)
+    assert target.status() == "running" and target.writes("C", MiB)
 
 
 def test_an_idle_export_does_not_hide_a_guest_that_was_forced_off(cast):
