@@ -4,6 +4,7 @@
 
 #include "daemon/daemon.h"
 #include "image/tickets.h"
+#include "lease/live_tickets.h"
 
 namespace atsfs {
 namespace {
@@ -95,7 +96,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     by_process[token.process] = {
         {"process", token.process.id},
         {"birth", token.process.birth},
-        {"ticket", has_a_ticket ? Json(to_string(credential.ticket)) : Json()},
+        {"ticket", has_a_ticket ? Json(to_string(ticket_for_a_save(token))) : Json()},
         {"has_held", token.guest.has_held},
         {"holds", token.guest.is_holding && !handle->is_suspended()}};
   }

@@ -6,7 +6,10 @@
 
 #include "base/hooks.h"
 #include "guest/plugged_disks.h"
+#include "image/early_reads.h"
+#include "image/image.h"
 #include "image/tickets.h"
+#include "layout/bucket.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -78,17 +81,46 @@ bool is_a_routine_seek(Request request, Opening& opening) {
   return request.note.seek == ordinary;
 }
 
+// QEMU opens a disk again by its name, at a switchover and at `cont`.
+bool has_another_disk_of_that_name(OpenFiles& files, Process guest, const Opening& opening) {
+  if (opening.marks.path_hash == 0 || !guard("reopened_name_is_the_same_file")) return false;
+  return std::ranges::any_of(files.files_of(guest), [&](FileId file) {
+    const Opening* const other = files.find_latest(guest, file);
+    return other && file != opening.handle->id() && other->handle->token().guest.has_held &&
+           other->marks.path_hash == opening.marks.path_hash;
+  });
+}
+
+// Its source has gone on since, as after a failed attempt. A connection may yet bring a better one.
+bool is_outdated(const Credential& left, Handle& handle) {
+  Image& image = handle.image();
+  const LeaseRecord lease = image.lease_holder().with_ended_holds();
+  return left.kind == Credential::Kind::ticket && !is_of_the_latest_hold(left, lease) &&
+         !is_good(left.ticket, lease, image.latest_possible_writer()) &&
+         !image.lease_holder().holds().find_holder(left.ticket);
+}
+
 }  // namespace
 
 // All processes that are hidden from us count as one, so none of them may take a voucher.
-Task<Credential> first_credential(Host& host, std::shared_ptr<Volume> volume, Process guest,
-                                  FileId file, bool brings_memory) {
-  if (guest.id == 0 || host.link_watch().has_arrived(guest)) co_return Credential::needless();
+Task<Credential> first_credential(Filesystem& filesystem, Opening& opening, Process guest,
+                                  bool brings_memory) {
+  if (guest.id == 0) co_return Credential::needless();
+  Host& host = filesystem.host;
+  const std::shared_ptr<Volume> volume = opening.volume;
+  const FileId file = opening.handle->id();
+  const Result<std::string> path = co_await volume->path_of(file);
+  const Geometry& geometry = opening.handle->image().context().geometry();
+  if (path) opening.marks.path_hash = hash_name(geometry, {}, *path).value;
+  if (has_another_disk_of_that_name(filesystem.files, guest, opening))
+    co_return host.vouchers().take(file, guest).value_or(Credential::of({}));
+  if (host.link_watch().has_arrived(guest)) co_return has_read_nothing;
   const bool is_new_to_it = co_await is_plugged_in(*volume, guest, file);
-  if (is_new_to_it) co_return Credential::needless();
+  if (is_new_to_it) co_return has_read_nothing;
   // One that boots uses it up, for that word was not given about any later QEMU.
   const std::optional<Credential> left = host.vouchers().take(file, guest);
-  co_return brings_memory ? left.value_or(Credential::missing()) : Credential::needless();
+  if (!brings_memory) co_return has_read_nothing;
+  co_return left && !is_outdated(*left, *opening.handle) ? *left : Credential::missing();
 }
 
 void excuse_backing_file(Host& host, Opening& opening) {
@@ -114,6 +146,11 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
     co_await explain_missing_ticket(request.filesystem, opening);
     co_return fail(Code::superseded, "until 'atsfs upgrade', a migration's target needs --from");
   }
+  // A hold would count as its arrival, and the disks that it opens next as plugged in.
+  const bool is_vouched_for = credential.kind == Credential::Kind::needless &&
+                              credential.tenure == Tenure{} && handle.token().process.id != 0;
+  if (opening.marks.is_yet_to_seek && is_vouched_for && guard("word_for_one_disk_is_no_arrival"))
+    co_return ok();
   const bool is_for_writing = handle.token().is_open_for_writing;
   if (is_for_writing && !takes_locks(opening)) co_return co_await take_up(request, opening);
   // It may close its other descriptor next, and the kernel tells us of that too late.

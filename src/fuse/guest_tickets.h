@@ -15,8 +15,8 @@
 namespace atsfs::fuse {
 
 // For a guest that has no other descriptor of the file. `brings_memory` is by its command line.
-Task<Credential> first_credential(Host& host, std::shared_ptr<Volume> volume, Process guest,
-                                  FileId file, bool brings_memory);
+Task<Credential> first_credential(Filesystem& filesystem, Opening& opening, Process guest,
+                                  bool brings_memory);
 // Before its locks change, for a guest that is about to write. If it has arrived, a file that it
 // has kept from every writer so far needs no ticket.
 void excuse_backing_file(Host& host, Opening& opening);

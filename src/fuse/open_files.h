@@ -42,8 +42,9 @@ struct Marks {
   // Under this host's writer lease, the file had no data beyond the kernel's size, and no other
   // node has added any since. So no append through it can land on another's.
   bool knows_the_end = false;
-  uint32_t user = 0;    // who opened it
-  uint32_t opener = 0;  // the thread that has opened it to write, and may still be in that call
+  uint32_t user = 0;       // who opened it
+  uint32_t opener = 0;     // the thread that has opened it to write, and may still be in that call
+  uint64_t path_hash = 0;  // of the file, as its guest first opened that
   // What its last seek to the end was told, until one of QEMU's locks has vouched for that.
   std::optional<uint64_t> sought_end;
 };

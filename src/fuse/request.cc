@@ -86,8 +86,11 @@ Task<Status> assign(Request request, Opening& opening, Process process, Program 
   };
   if (has_shown(opening)) co_return ok();
   std::optional<Credential> credential;
-  if (as_a_guest && std::ranges::none_of(opening.file.openings, has_shown)) {
-    credential = co_await first_credential(host, opening.volume, process, handle.id(),
+  const auto earlier = std::ranges::find_if(opening.file.openings, has_shown);
+  if (earlier != opening.file.openings.end()) {
+    opening.marks.path_hash = earlier->marks.path_hash;
+  } else if (as_a_guest) {
+    credential = co_await first_credential(request.filesystem, opening, process,
                                            as_a_guest != Program::guest);
     opening.marks.is_yet_to_seek = true;
   }

@@ -1,6 +1,7 @@
 #include "image/handle.h"
 
 #include "base/hooks.h"
+#include "image/early_reads.h"
 #include "image/image.h"
 #include "image/late_buffer.h"
 #include "lease/successor.h"
@@ -54,6 +55,10 @@ Task<Result<uint64_t>> answer(Handle& handle, Ask ask, LateBuffer* buffer = null
     }
     CO_ASSIGN(auto view, co_await image.view());
     if (!view) continue;
+    if (reads_before_its_hold(user)) {
+      CO_ASSIGN(const bool is_admitted, co_await admit_early_read(handle, *view));
+      if (!is_admitted) continue;
+    }
     // A view's failure may also come of a map block that has been reused.
     Result<uint64_t> result = co_await ask(*view->content, false);
     // A guest must not read what a writer that it has not judged may have written.

@@ -52,6 +52,7 @@ Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure
   });
   user.has_changed |= purpose == Purpose::write;
   holds_.begin(user, lease_holder_.finding(), lease_holder_.lease().tenure());
+  holds_.block_changes();
   co_return ok();
 }
 
@@ -74,6 +75,7 @@ Task<Status> HoldKeeper::renew(User& user) {
 
 Task<Status> HoldKeeper::clear_the_way(User& user) {
   CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
+  holds_.outdate_saves_beside(user);
   CO_TRY(co_await lease_holder_.amend_tickets(
       [&](LeaseRecord& next) { holds_.strike_for(user, next, lease_holder_.written_in()); }));
   user.is_clear = holds_.ended() == 0 && user.token.guest.drawn == Ticket{};

@@ -1,5 +1,6 @@
 #include "image/holds.h"
 
+#include "lease/live_tickets.h"
 #include "lease/ticket_rule.h"
 
 namespace atsfs {
@@ -16,6 +17,22 @@ void hold_without_a_lock(User& user) {
   user.amend([](Token& next) { next.has_changed = true; });
 }
 
+// A guest that has ever locked the file, or run on a socket, ends its hold as it is saved.
+bool may_have_been_saved_unseen(Users& users, const User& holder) {
+  const Ticket ticket = holder.token.guest.credential.ticket;
+  auto takes_locks = [](const User* each) { return each->token.has_run || is_locking(*each); };
+  return ticket != Ticket{} && ticket == plain_form(ticket) &&
+         std::ranges::none_of(users.of_the_same_guest(holder), takes_locks) &&
+         guard("neighbours_write_voids_a_save");
+}
+
+void keep_ticket_from_saves(Users& users, Ticket ticket) {
+  for (User& user : users) {
+    if (user.token.guest.credential.ticket != ticket) continue;
+    user.amend([=](Token& next) { next.guest.credential.ticket = live_form(ticket); });
+  }
+}
+
 }  // namespace
 
 void Holds::amend(const User& user, const std::function<void(GuestState&)>& change) {
@@ -26,7 +43,7 @@ void Holds::amend(const User& user, const std::function<void(GuestState&)>& chan
 }
 
 Ticket Holds::new_ticket() const {
-  return {std::max<uint64_t>(context_.session.runtime().random(), 1)};
+  return {std::max<uint64_t>(context_.session.runtime().random() & ~live_ticket_bit, 1)};
 }
 
 Credential Holds::own(Ticket ticket, Tenure tenure) const {
@@ -116,7 +133,13 @@ void Holds::end(const User& holder) {
     next.is_holding = false;
     next.shares |= overlaps;
   });
-  if (has_tickets()) ended_.push_back(holder.token.guest);
+  GuestState ended = holder.token.guest;
+  if (ended.shares && may_have_been_saved_unseen(users_, holder)) {
+    keep_ticket_from_saves(users_, ended.credential.ticket);
+    ended_.push_back(holder.token.guest);
+    ended.shares = false;
+  }
+  if (has_tickets()) ended_.push_back(ended);
   block_changes();
 }
 
@@ -168,7 +191,7 @@ void Holds::note_woken(const User& user, const LeaseRecord* lease) {
   review();
   const bool is_owed = lease && guest.has_held && !guest.is_holding &&
                        guest.credential.kind == Credential::Kind::ticket &&
-                       guest.credential.ticket == lease->ticket;
+                       plain_form(guest.credential.ticket) == plain_form(lease->ticket);
   if (!is_owed || !guard("restart_finishes_a_holds_end")) return;
   ended_.push_back(guest);
   block_changes();
@@ -200,6 +223,14 @@ void Holds::record(LeaseRecord& lease, Tenure written_in) const {
   if (is_of_no_use && find_holder_beside(nullptr)) show_a_holder(lease);
 }
 
+void Holds::outdate_saves_beside(const User& writer) {
+  for (const User& user : users_) {
+    if (holds(user) && !user.is_of_the_same_guest(writer) &&
+        may_have_been_saved_unseen(users_, user))
+      keep_ticket_from_saves(users_, user.token.guest.credential.ticket);
+  }
+}
+
 void Holds::strike_for(const User& writer, LeaseRecord& lease, Tenure written_in) const {
   const bool shares = holds(writer) && writer.token.guest.shares;
   if (shares && lease.shared != 0) carry_list_forward(lease, written_in);
@@ -208,6 +239,7 @@ void Holds::strike_for(const User& writer, LeaseRecord& lease, Tenure written_in
     if (!shares) lease.shared = 0;
     strike_unshared_tickets(lease);
   }
+  if (find_holder(live_form(lease.ticket))) lease.ticket = live_form(lease.ticket);
   const bool is_left_over =
       !find_holder(lease.ticket) && !is_good(lease.ticket, lease, lease.tenure);
   if (is_left_over && guard("change_replaces_an_ended_ticket")) show_a_holder(lease);

@@ -49,6 +49,8 @@ class Holds {
   void forget_ended(size_t count);
   // Enters those, and shows a running guest's ticket in place of one that nobody can use.
   void record(LeaseRecord& lease, Tenure written_in) const;
+  // Before strike_for(). See lease/live_tickets.h.
+  void outdate_saves_beside(const User& writer);
   // For a lease that record() has seen. `writer` is about to change the file's content.
   void strike_for(const User& writer, LeaseRecord& lease, Tenure written_in) const;
 

@@ -134,6 +134,9 @@ bool Image::has_moved_on(const Token& token, const View& view) const {
   const Finding disk{.last_written_in = view.content->root().last_writers_tenure,
                      .being_written_in = has_a_rival(lease, context_) ? lease.tenure : Tenure{},
                      .last_writer = view.content->root().last_writer};
+  // Guests with no locks may share a template that they have opened for writing.
+  if (token.guest.credential.kind == Credential::Kind::needless)
+    return is_bad(token.guest, lease, view.written_in);
   if (token.guest.credential.is_a_guests())
     return is_bad(token.guest, lease, std::max(disk.last_written_in, disk.being_written_in));
   return judge(token, disk, Occasion::read) != Verdict::go_on;

@@ -1,7 +1,6 @@
 #include "image/tickets.h"
 
-#include <set>
-
+#include "image/early_reads.h"
 #include "image/image.h"
 #include "lease/successor.h"
 
@@ -130,8 +129,7 @@ Task<Status> begin_hold(Handle& handle) {
   const bool boots_beside_a_writer =
       user.token.program == Program::guest && is_being_written(lease, image->context().registry);
   image->lease_holder().holds().amend(user, [&](GuestState& next) {
-    if (boots_beside_a_writer && next.credential.tenure == Tenure{})
-      next.credential.tenure = lease.tenure;
+    if (boots_beside_a_writer) note_reading(next.credential, lease.tenure);
     next.owes_its_hold = ArrivalWatch::is_worth_waiting(lease, image->context());
   });
   image->watch_for_arrivals();
@@ -242,26 +240,6 @@ bool may_have_an_untold_target(Handle& handle) {
   const LeaseRecord& lease = image.lease_holder().lease().record();
   return is_of_the_latest_hold(handle.token().guest.credential, lease) &&
          lease.links != LinkHashes{} && !successor_of(lease, image.context());
-}
-
-Result<Ticket> current(Handle& any, int32_t process) {
-  Image& image = any.image();
-  if (!image.context().session.has(Feature::tickets))
-    return fail(Code::unsupported, "this volume has no tickets yet; run 'atsfs upgrade'");
-  image.lease_holder().holds().review();
-  std::set<Ticket> holding, ended;
-  for (const User& user : image.users()) {
-    const GuestState& guest = user.token.guest;
-    const bool is_meant = process == 0 || user.token.process.id == process;
-    if (is_meant && guest.has_held && guest.credential.kind == Credential::Kind::ticket)
-      (guest.is_holding && !user.is_suspended ? holding : ended).insert(guest.credential.ticket);
-  }
-  const std::set<Ticket>& found = holding.empty() ? ended : holding;
-  if (found.empty()) return fail(Code::not_found, "no guest on this host has held the image");
-  if (found.size() > 1)
-    return fail(Code::invalid, "{} guests on this host have the image; use --process",
-                found.size());
-  return *found.begin();
 }
 
 }  // namespace atsfs::tickets

@@ -59,8 +59,4 @@ bool has_a_successor(Handle& handle);
 // yet to see the connection.
 bool may_have_an_untold_target(Handle& handle);
 
-// Through any handle of the file: the ticket of the guest of this host that holds it, or else has
-// held it. `process` chooses among several, unless it is 0.
-Result<Ticket> current(Handle& any, int32_t process = 0);
-
 }  // namespace atsfs::tickets

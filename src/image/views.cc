@@ -11,7 +11,8 @@ constexpr Duration view_life = 1500ms;
 bool has_same_writer(const LeaseRecord& then, const LeaseRecord& now) {
   const bool has_come_forward =
       then.background != now.background && guard("reader_sees_a_tidier_become_a_writer");
-  const bool is_the_same_hold = then.handoffs == now.handoffs && then.ticket == now.ticket;
+  const bool is_the_same_hold =
+      then.handoffs == now.handoffs && then.ticket == now.ticket && then.good == now.good;
   return then.tenure == now.tenure && then.writer == now.writer && is_the_same_hold &&
          !has_come_forward;
 }
@@ -54,7 +55,9 @@ Task<Result<std::optional<View>>> Views::get() {
     }
   }
   if (!lease_holder_.is_viewed() || !is_of_this_state()) co_return std::nullopt;
-  co_return View{lease_holder_.content(), lease_holder_.basis(), shown_};
+  const LeaseRecord& basis = lease_holder_.basis();
+  co_return View{lease_holder_.content(), basis, shown_,
+                 source_->has_records ? basis.tenure : lease_holder_.written_in()};
 }
 
 Task<Result<bool>> Views::load() {
@@ -91,7 +94,7 @@ Task<Result<bool>> Views::load() {
   if (ticket > shown_) {
     lease_holder_.show_view(root, records.lease);
     if (changes) lease_holder_.content()->map()->unpublished().add(*changes);
-    source_ = std::make_shared<Source>(journal, ticket);
+    source_ = std::make_shared<Source>(journal, ticket, changes && !changes->empty());
     shown_ = ticket;
     moves_when_shown_ = moves;
     expires_ = {};
@@ -111,7 +114,8 @@ Task<Result<bool>> Views::catch_up() {
   if (!changes || ends_too_soon(journal, *changes, content->root())) co_return co_await load();
   reached("view_caught_up");
   content->map()->unpublished().add(*changes);
-  if (source == source_) source_ = std::make_shared<Source>(journal, ticket);
+  if (source == source_)
+    source_ = std::make_shared<Source>(journal, ticket, source->has_records || !changes->empty());
   co_return true;
 }
 

@@ -16,6 +16,7 @@ struct View {
   std::shared_ptr<Content> content;
   LeaseRecord basis;
   uint64_t ticket = 0;  // of its load
+  Tenure written_in;    // by the root page, or by the writer's journal
 };
 
 class Views {
@@ -39,6 +40,7 @@ class Views {
   struct Source {
     PeerJournal journal;
     uint64_t read_since = 0;  // a ticket
+    bool has_records = false;
   };
 
   Task<Result<bool>> load();

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "layout/bucket.h"
+#include "lease/live_tickets.h"
 #include "lease/successor.h"
 #include "lease/ticket_rule.h"
 
@@ -44,7 +45,8 @@ Obstacle name_in(const LeaseRecord& lease, const LeaseContext& context) {
 
 GuestState Bid::as_shown_to(const LeaseRecord& lease) const {
   GuestState shown = guest;
-  if (guest.awaits_its_first_hold() && has_any_link(lease, links))
+  const bool is_outdated = lease.ticket == live_form(guest.credential.ticket);
+  if (guest.awaits_its_first_hold() && has_any_link(lease, links) && !is_outdated)
     shown.credential = guest.credential.replaced_by(Credential::of(lease.ticket));
   return shown;
 }

@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "base/hooks.h"
+#include "lease/live_tickets.h"
 
 namespace atsfs {
 namespace {
@@ -27,7 +28,8 @@ constexpr Ruling rulings[][4] = {
 constexpr uint64_t max_resets_during_a_copy = 255;
 
 bool stands_for(const Credential& shown, Ticket ticket) {
-  return shown.ticket != Ticket{} && ticket != Ticket{} &&
+  if (shown.ticket == Ticket{} || ticket == Ticket{}) return false;
+  return shown.ticket == live_form(ticket) ||
          ticket.value - shown.ticket.value <= (shown.has_no_ring ? max_resets_during_a_copy : 0);
 }
 
@@ -106,6 +108,8 @@ Proof proof_of(const GuestState& guest, const LeaseRecord& lease, Tenure written
   const bool is_heard = shown.is_heard && shown.history == history;
   if (shown.kind == Credential::Kind::pair)
     return proof_of_pair(shown, lease, written_in, is_heard);
+  if (is_good(shown.ticket, lease, written_in) && is_shared(shown.ticket, lease))
+    return Proof::shared;  // even if its plain form comes first
   for (const Ticket listed : lease.good) {
     if (stands_for(shown, listed) && has_good_tickets(lease, written_in))
       return is_shared(listed, lease) ? Proof::shared : Proof::good;

@@ -44,6 +44,8 @@ GUEST_TESTS = {
     "failed_ticket_is_owed": "fails_the_note_that_its_source_goes_on and True",
     "export_checks_history": "test_an_idle_export_does_not_attach",
     "exports_are_adopted": "test_a_peer_that_keeps_asking",
+    "reopened_name_is_the_same_file": "test_a_source_does_not_go_on_with_a_file and runs and off",
+    "word_for_one_disk_is_no_arrival": "test_a_word_for_one_disk and off",
     "older_clone_is_another_history": "test_a_restart_onto_an_older_clone and kill and unused",
     "rejoin_needs_the_same_history": "test_a_running_daemon and unused",
     "restart_checks_lineage": "test_export_stays_dead_after_a_takeover",

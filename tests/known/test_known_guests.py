@@ -3,10 +3,11 @@
 import time
 
 from bare_qemu import blockdev
-from cast import create
+from cast import create, peek, vouch
 
 from known_issues import expect, known_issue
 from mounted import MiB, run
+from processes import wait_until
 
 
 def images(lab, format="raw"):
@@ -32,3 +33,36 @@ def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
     writing(guest, "B")
     time.sleep(3)
     expect(not overlay.reads("B", MiB), "its backing image has changed beneath it")
+
+
+def save(guest, path):
+    assert not guest.qmp("migrate", uri=f"exec:cat >{path}.part; mv {path}.part {path}")
+    wait_until(lambda: guest.status() == "postmigrate" and path.exists(), "the save", 120)
+
+
+@known_issue("a saved QEMU with no locks cannot be told from one that shares its disk")
+def test_a_saved_guest_without_locks_does_not_go_on_after_a_boot_on_its_host(cast):
+    lab = cast.lab(hosts=1)
+    here, = images(lab)
+    first = writing(cast.qemu(blockdev(here, locking="off")))
+    save(first, lab.directory / "saved")
+    writing(cast.qemu(blockdev(here, locking="off")), "B").quit()
+    if not first.qmp("cont"):
+        first.writes("C", MiB)
+    expect(peek(here, MiB) == b"B", "a stale guest has written")
+
+
+@known_issue("a restored guest with no locks holds its image only from its first write")
+def test_a_restored_guest_without_locks_can_be_named_as_a_source_before_it_writes(cast):
+    lab = cast.lab()
+    (here, there), saved = images(lab), lab.directory / "saved"
+    guest = writing(cast.qemu(blockdev(here, locking="off")))
+    save(guest, saved)
+    ticket = lab.atsfs("ticket", here).stdout.strip()
+    guest.quit()
+    lab.wait_for_release("disk")
+    vouch(lab, here, "--ticket", ticket)
+    guest = cast.qemu(blockdev(here, locking="off"), "-incoming", f"exec:cat {saved}")
+    wait_until(lambda: guest.status() == "running", "the restore", 120)
+    named = lab.atsfs("handoff", there, "--here", "--from", "h0", check=False)
+    expect(named.returncode == 0, named.stderr)

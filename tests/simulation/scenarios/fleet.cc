@@ -83,7 +83,10 @@ SaveFile Fleet::save_and_quit(Qemu& guest) {
 }
 
 Status Fleet::go_on(Qemu& guest) {
-  if (guest.locking == Locking::on) return cluster.run(guest.disk->set_access(Access::exclusive));
+  if (guest.locking == Locking::on) {
+    TRY(cluster.run(guest.disk->set_access(Access::exclusive)));
+    return guest.disk->begin_run();
+  }
   cluster.run(tickets::go_on(*guest.disk));
   return ok();
 }

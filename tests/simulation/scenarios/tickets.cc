@@ -195,6 +195,39 @@ SCENARIO(a_guest_that_booted_beside_another_is_refused_after_a_third) {
   fleet.end();
 }
 
+SCENARIO(a_guest_that_booted_beside_a_writer_is_refused_after_it) {
+  for (const bool has_written : {true, false}) {
+    Fleet fleet(seed);
+    Qemu& first = fleet.start(0, Locking::off, Credential::needless());
+    fleet.must(tickets::begin_hold(*first.disk));
+    if (has_written) fleet.require_runs(first);
+    Qemu& second = fleet.start(1, Locking::off, Credential::needless());
+    std::ignore = fleet.cluster.run(tickets::begin_hold(*second.disk));
+    require(fleet.read(second) || has_written, "progress", "a template could not be shared");
+    fleet.require_runs(first);
+    fleet.quit(first);
+    fleet.require_refused(second);
+    fleet.end();
+  }
+}
+
+SCENARIO(a_write_beside_a_guest_with_no_locks_voids_its_save) {
+  for (const bool ends_first : {true, false}) {
+    Fleet fleet(seed);
+    Qemu& first = fleet.boot(0, Locking::off);
+    const SaveFile saved{first.ticket(), first.memory};
+    Qemu& second = fleet.start(0, Locking::off, Credential::needless());
+    fleet.must(tickets::begin_hold(*second.disk));
+    if (ends_first) fleet.quit(first);
+    fleet.require_runs(second);
+    fleet.restart_daemon(0);
+    fleet.quit(second);
+    if (!ends_first) fleet.quit(first);
+    require(!fleet.restore(1, Locking::off, saved), "P4", "a write left a save's ticket good");
+    fleet.end();
+  }
+}
+
 SCENARIO(a_waiting_target_leaves_its_source_to_be_resumed) {
   Fleet fleet(seed);
   Qemu &source = fleet.boot(0, Locking::off), &target = fleet.start_target(1, source);
