@@ -364,10 +364,11 @@ SCENARIO(a_forgotten_name_lets_no_stranger_in_but_a_long_migration_ends_well) {
   stage.finish();
 }
 
-// It does so in the same tenure.
+// It does so in the same tenure. Neither writer is a guest, so no ticket changes.
 SCENARIO(a_writable_handle_notices_that_a_tidier_now_writes) {
   Silence stage(seed, 2);
-  CheckedFile& first = start_guest(stage);
+  CheckedFile& first = stage.create(0, "image").open_for_writing();
+  stage.populate(first, 0, 1);
   stage.populate(first, 1, 12);
   CheckedFile& writer = start_qemu(stage, 0);
   const LeaseHolder& lease_holder = writer.handle().image().lease_holder();
