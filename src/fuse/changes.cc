@@ -288,6 +288,7 @@ Task<Status> end_change(Filesystem& filesystem, Opening& opening, Status outcome
 
 bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end,
                   bool may_append) {
+  if (opening.is_to_look_beneath() && !opening.was_empty) return false;  // it is the first
   return opening.handle->can_change_at_once() && end <= opening.handle->size() &&
          (!may_append || end <= filesystem.nodes.find(opening.node())->saved.least);
 }

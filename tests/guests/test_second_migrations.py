@@ -61,9 +61,9 @@ def test_a_paused_target_without_locks_gets_no_target_once_its_disk_is_written(c
     if writer == "its source":
         source.qmp("cont")
     else:
+        lab.atsfs("handoff", here, "--cancel")  # first, or the named target takes the free image
         source.quit()
         wait_until_free(lab, there)
-        lab.atsfs("handoff", here, "--cancel")
         source = cast.qemu(blockdev(here, locking="off"))
     writing(source, "B").quit()
     wait_until_free(lab, third)

@@ -410,9 +410,9 @@ def test_nor_can_it_if_its_source_kept_its_descriptor(cast, meanwhile):
         source.qmp("cont")
         writing(source, "B").quit()
     else:
+        lab.atsfs("handoff", here, "--cancel")  # first, or the named target takes the free image
         source.quit()
         wait_until_free(lab, there)
-        lab.atsfs("handoff", here, "--cancel")
         writing(cast.qemu(blockdev(here if meanwhile == "a guest here" else there, locking="off")), "B").quit()
     target.qmp("cont")
     assert not target.writes("C", MiB) and peek(there, MiB) == b"B"
