@@ -22,6 +22,12 @@ ClusterOptions cluster_with_slots(uint64_t seed, size_t hosts, uint32_t slots) {
   return options;
 }
 
+// What other hosts see. The writer's own mark goes by its tenure.
+WriteMark mark_in_root(Handle& handle) {
+  const RootPage& root = handle.image().content()->root();
+  return {root.write_count, root.last_writer};
+}
+
 // Host 0 has one file of each kind, with writes that no flush has covered.
 class HostWithFiles : public Stage {
  public:
@@ -46,6 +52,7 @@ class HostWithFiles : public Stage {
     orphan = unlinked.id();
     locked = locker.id();
     mark = image.handle().write_mark();
+    roots_mark = mark_in_root(image.handle());
     for (FileId file : {written, read, orphan, locked}) {
       cluster.machine(home).mount.inherited_files.push_back(
           {file, cluster.volume(home).lineage(), file == locked ? table : nullptr});
@@ -90,8 +97,8 @@ class HostWithFiles : public Stage {
       must(file->verify(), "P1");
       must(file->write(7 * block_bytes, page_bytes));
     }
-    require(image->handle().write_mark() == mark, "P4",
-            "a migration's target would take a restart for another writer");
+    require(image->handle().write_mark() == mark && mark_in_root(image->handle()) == roots_mark,
+            "P4", "a migration's target would take a restart for another writer");
     cluster.run_for(window() / 4);
     stop_asking();
     for (const SharedFile& file : {image, base, unlinked}) must(file->close());
@@ -106,7 +113,7 @@ class HostWithFiles : public Stage {
   }
 
   FileId written, read, orphan, locked;
-  WriteMark mark;
+  WriteMark mark, roots_mark;
   const std::shared_ptr<ByteLocks> table = std::make_shared<ByteLocks>();
 
  private:
