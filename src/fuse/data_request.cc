@@ -5,6 +5,7 @@
 #include "base/hooks.h"
 #include "fuse/changes.h"
 #include "fuse/guest_tickets.h"
+#include "fuse/header_reads.h"
 #include "image/image.h"
 
 namespace atsfs::fuse {
@@ -69,7 +70,7 @@ class MountRequest final : public FrontEnd {
   Handle* handle() override { return opening().handle.get(); }
 
   Task<Status> serve(GuestRequest&) override {
-    return connection_.terms.holds ? serve_through_fences() : serve_once();
+    return connection_.terms.holds || may_read_a_header() ? serve_through_fences() : serve_once();
   }
 
   // A read is answered from here, because its memory is the core's.
@@ -108,6 +109,15 @@ class MountRequest final : public FrontEnd {
   }
   void report(const Error& error) { filesystem_.failures.report(error, handle()->id()); }
 
+  bool may_read_a_header() {
+    return request_.offset == 0 && is_read() && handle()->token().guest.credential.is_a_guests();
+  }
+
+  Task<bool> hold() {
+    if (connection_.terms.holds) return connection_.hold(opening(), request_.buffer.note);
+    return hold_header_read(Request(connection_, request_.buffer), opening());
+  }
+
   Task<Status> serve_once() {
     if (is_write()) return write();
     return request_.fills_cache ? fill_cache() : guest_request.apply_to(*handle());
@@ -118,7 +128,7 @@ class MountRequest final : public FrontEnd {
       const Status status = co_await serve_once();
       if (status) co_return status;
       memory_.drop();
-      const bool is_resumed = co_await connection_.hold(opening(), request_.buffer.note);
+      const bool is_resumed = co_await hold();
       if (!is_resumed) co_return status;
     }
   }
