@@ -32,6 +32,8 @@ PLOTS = {  # by scenario: each panel's figure and title
         "growth": "growth, MiB/s",
     },
     "fleet": PERCENTILES,
+    "fleet-trim": {"calm_p99_ms": "p99 before, ms", "p99_ms": "p99 meanwhile", "freed_mib_per_s": "MiB freed/s"},
+    "many-deaths": {"writable_s": "all writable, s", "longest_s": "longest request, s", "resets": "resets"},
     "neighbours": {
         "alone_p99_ms": "p99 alone, ms",
         "flood_p99_ms": "beside small writes",
