@@ -11,4 +11,5 @@ it reads 64 KiB at 256 even steps. Only reading all of it tells a blank thick LU
 
 **Test.** `test_format_refuses_a_lun_with_data_anywhere`.
 
-**Cost.** A few commands on a blank thin LUN, and 80 MiB of reads on a thick one.
+**Cost.** 80 MiB of reads on a thick LUN. A blank thin one of 200 TiB takes 204,800 commands if the array speaks for a GiB at a time, as our SAN does.
+They are sent 32 at once: one after another, they kept a format going for over 200 s at a latency of 2 ms.

@@ -394,7 +394,7 @@ Task<Status> refuse_remains_of_a_volume(Runtime& runtime, Device& device, Format
   }
   CO_TRY(co_await group.join());
   CO_TRY(co_await refuse_any_tables(runtime, device));
-  co_return co_await refuse_stray_data(device);
+  co_return co_await refuse_stray_data(runtime, device);
 }
 
 Task<Status> format_volume(Runtime& runtime, Device& device, FormatOptions options) {
