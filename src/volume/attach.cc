@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "claim/fencing.h"
-#include "device/paths/path_keys.h"
+#include "device/hosts_key.h"
 
 namespace atsfs {
 namespace {

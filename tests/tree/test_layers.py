@@ -44,7 +44,7 @@ def test_a_layer_includes_only_those_before_it(layer):
 def test_the_core_sees_only_the_interfaces_of_the_device_and_the_runtime(layer):
     of_the_world = ("device/", "base/event_loop.h", "base/file_descriptor.h")
     seen = {header for _, header in includes(f"src/{layer}") if header.startswith(of_the_world)}
-    assert seen <= {"device/device.h", "device/lasting_memory.h"}
+    assert seen <= {"device/device.h", "device/hosts_key.h", "device/lasting_memory.h"}
 
 
 def test_the_checker_shares_no_code_with_what_it_checks():

@@ -2,9 +2,7 @@
 // paths alone. The low byte holds the number that the path has for it.
 #pragma once
 
-#include <bit>
-
-#include "device/device.h"
+#include "device/hosts_key.h"
 
 namespace atsfs {
 
@@ -20,15 +18,6 @@ constexpr bool is_atsfs_key(uint64_t key) {
 }
 
 constexpr bool is_leavers_key(uint64_t key) { return is_atsfs_key(key) && uint8_t(key) == 0xFF; }
-
-// A host's key has 16 bits of a hash of its name, by which its next life finds it among the others.
-// That is only a hint. Zero says nothing.
-inline constexpr uint64_t name_bits_of_a_key = 0x00FF'FF00'0000'0000;
-
-constexpr Key make_hosts_key(uint64_t hash_of_name, uint64_t random) {
-  const uint64_t name_bits = (1 + hash_of_name % 0xFFFF) << std::countr_zero(name_bits_of_a_key);
-  return make_key(KeyKind::host, name_bits | (random & ~name_bits_of_a_key));
-}
 
 // Whether `other` is likely to be from an earlier life of the host that has `own`.
 constexpr bool is_namesakes_key(uint64_t other, Key own) {
