@@ -61,6 +61,12 @@ def exported_file(host, image):
     return host.directory / f"{image}.file"
 
 
+def load_writes(lab):
+    """The host of each write of a guest's load that has changed the LUN."""
+    return [event["host"] for event in lab.san.audit()
+            if event.get("op") == "write" and event.get("changed") and event["ranges"][0][1] == LOAD_BLOCK_SECTORS]
+
+
 class Machine(Guest):
     def __init__(self, initramfs, host, disk, image, socket, arguments, wrapper=()):
         self.host, self.disk, self.image, self.socket = host, disk, image, socket
@@ -218,10 +224,7 @@ class Fleet(contextlib.ExitStack):
 
     def writers(self):
         """The hosts whose guests' loads changed the LUN, in the order of their turns."""
-        hosts = (event["host"] for event in self.lab.san.audit()
-                 if event.get("op") == "write" and event.get("changed")
-                 and event["ranges"][0][1] == LOAD_BLOCK_SECTORS)
-        return [host for host, _ in itertools.groupby(hosts)]
+        return [host for host, _ in itertools.groupby(load_writes(self.lab))]
 
     def consoles(self):
         return "\n".join(

@@ -82,7 +82,8 @@ class Site:
             host.virsh("pool-create-as", "vms", "dir", "--target", self.volume)
         self.hosts[0].virsh("vol-create-as", "vms", "disk", "512M", "--allocation", "0",
                             "--format", "raw" if kind == "vhost" else "qcow2")
-        self.hosts[1].virsh("pool-refresh", "vms")
+        for host in self.hosts[1:]:
+            host.virsh("pool-refresh", "vms")
 
     def xml(self, host, resumes=False):
         """The daemons share one machine, so each needs a socket of its own."""

@@ -142,6 +142,7 @@ def test_migrations_and_growth_under_compound_faults(run, mix, kinds):
     for what in ("guests migrated", "stale guests resumed", "copies compared", "fences"):
         assert history.tally[what] > 0, what
     assert history.tally["guests migrated without locks"] > 0
+    assert history.tally["rightful guests run"] > 0
     writes = collections.Counter(write.file for write in history.by_kind["write"])
     ragged = {write.file for write in history.by_kind["write"] if write.length % 512}
     assert max(writes[file] for file in ragged) >= LAST_VISIT_AT
