@@ -1,6 +1,7 @@
 # Takeovers share a reset, and sessions outlive it
 
-**Result.** The death of 32 of 120 hosts costs at most two resets, and a survivor's longest write takes 0.4 to 0.6 s. A reset costs a session
+**Result.** The death of 32 of 120 hosts costs one reset if their images are asked for together, and six or seven if that takes eight seconds.
+Every image is writable after 17 or 24 s, and a survivor's longest write takes 0.06 to 0.52 s, in three seeds each. A reset costs a session
 whose commands are all answered no login and no change of keys. The figures are from the simulation, on the `limited` array.
 
 ## The problem
@@ -13,12 +14,17 @@ deaths among 128 hosts stalled the others for 8 s, and 64 among 256 for 148 s. O
 | Change | Gain | Cost |
 |---|---|---|
 | Takeovers use [the board](shared-resets.md) | Those that begin within 0.4 s of each other share a reset. A trial of only this took 64 deaths from 66 resets to one. | 0.4 s for each takeover that needs a reset |
-| Hosts that fell silent together go together | Needs that come seconds apart share it too. Without this the scenario of 32 deaths exceeds its two resets. | One need ends a whole group that might have come back. |
 | A recoverer waits up to 3.5 heartbeats for the group's graces to end | Three hosts that die 0.7 s apart cost one reset, and more without it. | That wait |
 | A session outlives a reset | At most 8 logins for 32 deaths, where all 176 of the survivors' sessions logged in for each reset | 0.2 s more for a command that was aborted in silence |
 | Its key is looked for in the list, and not probed | At most 72 changes of keys for 32 deaths, of which 64 are the preemptions | None |
 
-The second narrows P8, so it applies only with no verdict, and only to three or more hosts: two cost two resets at most.
+The wait applies only to three or more hosts: two cost two resets at most.
+
+## Built, and taken out
+
+At first one need took over every host that had fallen silent with the victim, if they were three or more. Needs that came over eight seconds then cost
+two resets at most, and a survivor's longest write took 0.4 to 0.6 s. But it ended hosts that were only cut off, which breaks P8, and the check of the promises
+went red. Since sessions outlive a reset, the five more resets lengthen no write. [The patch](patches/taking-over-unneeded-hosts.patch) has that rule.
 
 A failed controller under 120 hosts now holds a write for 2.7 s at most. 120 preemptions take 1.2 s of that.
 

@@ -75,11 +75,6 @@ std::vector<Peer> Registry::silent_with(const Peer& silent) const {
   return company;
 }
 
-void Registry::need_when_due(const Peer& as_seen) {
-  Peer& peer = peers_[as_seen.slot.value];
-  peer.is_needed |= peer.version == as_seen.version;
-}
-
 void Registry::on_need(std::function<void()> call) {
   ATSFS_ASSERT(!on_need_);
   on_need_ = std::move(call);

@@ -75,7 +75,8 @@ class Fleet : public Stage {
     require(count(management) <= most_resets, "P9", "{} resets, where {} would do",
             count(management), most_resets);
     require(longest_write_ < 5s, "P9", "a write took {}", format_duration(longest_write_));
-    trace("the longest write took {}", format_duration(longest_write_));
+    trace("{} resets, and the longest write took {}", count(management),
+          format_duration(longest_write_));
     finish({.delete_everything = false});
   }
 
@@ -168,8 +169,8 @@ SCENARIO(a_crowd_that_joins_a_fleet_fits_the_keys) {
   }
 }
 
-// Their guests are restarted one after another, so that the needs come over eight seconds.
-SCENARIO(the_death_of_32_hosts_costs_two_resets_at_most) {
+// Once the grace has ended, their guests are restarted four at a time, `gap` apart.
+void lose_32_hosts(uint64_t seed, Duration gap, uint64_t most_resets) {
   constexpr size_t dead = 32;
   Fleet fleet(seed, {});
   fleet.mount_with_images();
@@ -182,7 +183,7 @@ SCENARIO(the_death_of_32_hosts_costs_two_resets_at_most) {
   Restarts restarts{&fleet.restart_guest(0, dead)};
   fleet.cluster.run_for(default_grace);
   for (size_t host = 1; host < dead; ++host) {
-    if (host % 4 == 0) fleet.cluster.run_for(1100ms);
+    if (host % 4 == 0) fleet.cluster.run_for(gap);
     restarts.push_back(&fleet.restart_guest(host, dead + host));
   }
   require_writable(fleet, restarts, died, 30s);
@@ -192,10 +193,15 @@ SCENARIO(the_death_of_32_hosts_costs_two_resets_at_most) {
     require(changes <= 2 * dead + 8 && logins <= 8, "P9",
             "it cost {} changes of keys and {} logins", changes, logins);
   }
-  fleet.finish_day(2);
+  fleet.finish_day(most_resets);
 }
 
-// Their graces end at three different heartbeats of the host that needs the first.
+SCENARIO(the_death_of_32_hosts_costs_two_resets_at_most) { lose_32_hosts(seed, 0s, 2); }
+
+// The needs come in eight waves, and each may cost a reset.
+SCENARIO(needs_for_32_dead_hosts_may_come_over_eight_seconds) { lose_32_hosts(seed, 1100ms, 8); }
+
+// Their graces end at three different heartbeats of the host that needs them.
 SCENARIO(hosts_that_die_within_two_seconds_share_one_reset) {
   Fleet fleet(seed, {.hosts = 4});
   fleet.mount_with_images();
@@ -204,8 +210,23 @@ SCENARIO(hosts_that_die_within_two_seconds_share_one_reset) {
     fleet.faults.crash(fleet.life(host));
     fleet.cluster.run_for(700ms);
   }
-  require_writable(fleet, {&fleet.restart_guest(0, 3)}, died, 30s);
-  require_writable(fleet, {&fleet.restart_guest(1, 3), &fleet.restart_guest(2, 3)}, died, 30s);
+  Restarts restarts;
+  for (size_t host = 0; host < 3; ++host) restarts.push_back(&fleet.restart_guest(host, 3));
+  require_writable(fleet, restarts, died, 30s);
+  fleet.finish_day(1);
+}
+
+SCENARIO(silent_hosts_that_nobody_needs_survive_beside_one_that_is_needed) {
+  Fleet fleet(seed, {.hosts = 5});
+  fleet.mount_with_images();
+  const Duration died = fleet.now();
+  fleet.faults.crash(fleet.life(0));
+  for (const size_t host : {1, 2, 3}) fleet.faults.pause(fleet.life(host), 90s);
+  require_writable(fleet, {&fleet.restart_guest(0, 4)}, died, 30s);
+  fleet.cluster.run_for(90s);
+  for (const size_t host : {1, 2, 3}) {
+    require(fleet.life(host).is_serving(), "P8", "h{} was taken over with no need", host);
+  }
   fleet.finish_day(1);
 }
 
