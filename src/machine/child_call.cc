@@ -27,6 +27,8 @@ bool isolate_this_thread(int kept) {
 }
 
 int call_in_a_child(const std::function<int()>& call) {
+  // ThreadSanitizer turns vfork into fork, which would lose what the call stores.
+  if constexpr (__has_feature(thread_sanitizer)) return call();
   // NOLINTBEGIN(*vfork*,*Vfork*): fork would copy the daemon's page tables
   const pid_t child = vfork();
   if (child == 0) _exit(call());
