@@ -57,14 +57,15 @@ def beside_guests(contest: Contest, prepare: Callable[[Contest, Atsfs, ExitStack
             with contest.subjects([name], **setting) as (subject,), ExitStack() as stack:
                 start = prepare(contest, subject, stack)
                 calm = contest.measure(subject, streams, contest.scaled(5, 1))
-                began = time.monotonic()
+                before, began = subject.counters(range(hosts)), time.monotonic()
                 busy = contest.measure(subject, streams, seconds, start)
+                after = subject.counters(range(hosts))
                 contest.record(
                     subject,
                     calm_p99_ms=calm.p99("fleet"),
                     **busy.percentiles("fleet"),
-                    freed_mib_per_s=busy.counters["blocks_freed"] / (time.monotonic() - began),
-                    waiting_gib=subject.counters(range(hosts))["blocks_waiting_to_be_freed"] / 1024,
+                    freed_mib_per_s=(after["blocks_freed"] - before["blocks_freed"]) / (time.monotonic() - began),
+                    waiting_gib=after["blocks_waiting_to_be_freed"] / 1024,
                 )
 
 
