@@ -87,3 +87,19 @@ So a pause of a daemon does it too, and not only a short migration. `cont` on th
 No way was found for `./dev test` to succeed after a test has failed, crashed, hung or been left out. Each test must report exactly once,
 after its teardown, and a job's exit code counts as well. A failed collection or build ends the run.
 As before, a skipped test and a known issue that passes do not fail it. `./dev test TEST` guesses from the source what to build, so it could run an old program.
+
+## Later changes, reviewed by somebody who did not write them
+
+| Change | Verdict |
+|---|---|
+| In `scenarios/fleet.cc` a guest calls `begin_run()` after its lock | As strict. The mount and the socket export both do so, and no assertion changed. |
+| The first writer of `a_writable_handle_notices_that_a_tidier_now_writes` is no guest | Stricter, by reading: no change of ticket now does the guard's work. Its checks and its mutation are the same. |
+| `test_nor_can_it_if_its_source_kept_its_descriptor` and `test_a_paused_target_without_locks_gets_no_target_once_its_disk_is_written` cancel the name before the source ends | As strict. A cancellation voids no ticket, so the later write must still do that. The assertions are the same. |
+
+## That reviewer's own changes, which nobody else has checked
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_of_its_own` | It waits until the target holds the image, which is free for only 0.1 s. That is one more demand, and the rest is the same. |
+| `test_a_guest_that_saw_no_cache_is_flushed_though_its_note_has_gone` | Its guest arrives from no source, so its export has `--unchecked`. It is about flushes, and the assertions are the same. |
+| `test_the_name_of_a_failed_migration_does_not_keep_out_the_next_target` | New, for [a bug](../bugs/old-name-kept-out-the-next-target.md). The test that found it is unchanged. |

@@ -161,6 +161,7 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, const Claimant& claimant) 
   next.background = purpose == Purpose::tidy;
   next.is_locked = purpose == Purpose::lock;
   if (next.background) return;
+  const bool is_source = next.last_holder == host_tag();
   note_hold(next);
   if (claimant.bid) {
     make_latest(next, session_.has(Feature::tickets) ? claimant.bid->guest.drawn : Ticket{});
@@ -170,7 +171,8 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, const Claimant& claimant) 
   next.was_free_when_named = next.is_asked_for = false;
   const Incarnation successor = successor_of(next, context_);
   // A source that takes its image back may only have been restarted, and still be migrating.
-  next.taken_back = successor && successor != self && guard("name_outlives_a_resumption");
+  next.taken_back =
+      is_source && successor && successor != self && guard("name_outlives_a_resumption");
   if (!next.taken_back) forget_successor(next);
   next.readers = {};
   if (standing_.reader) next.readers[self.slot.value] = reader_mark(self.number);

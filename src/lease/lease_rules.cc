@@ -28,6 +28,11 @@ bool is_kept_for_successor(const LeaseRecord& lease, Purpose purpose, const Leas
                            const Claimant& claimant) {
   const Incarnation successor = successor_of(lease, context);
   if (!successor || successor == context.session.self()) return false;
+  // The name is older than the latest hold, whose guest may have gone to any host.
+  const bool is_a_later_target =
+      lease.is_name_only && lease.taken_back && claimant.bid &&
+      is_of_the_latest_hold(claimant.bid->as_shown_to(lease).credential, lease);
+  if (is_a_later_target) return false;
   // QEMU may close its disk at the switchover, and goes on by itself if that fails.
   const bool has_had_it = claimant.age == Claimant::Age::old ||
                           (claimant.bid && claimant.bid->guest.credential.names_a_hold());

@@ -348,7 +348,7 @@ def test_a_guest_that_saw_no_cache_is_flushed_though_its_note_has_gone(make_lab,
     (host,) = lab.hosts
     image, socket = host.mount / "disk", lab.directory / "disk.socket"
     image.write_bytes(bytes(512))
-    lab.atsfs("export", image, "--socket", socket)
+    lab.atsfs("export", image, "--socket", socket, "--unchecked")
     guest = relay.Relay(str(socket), 60, incoming=True, sealed=True)
 
     def flushes():

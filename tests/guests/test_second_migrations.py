@@ -7,6 +7,7 @@ from lab_host import RESTART
 from machines import VHOST
 from mounted import MiB
 from processes import wait_until
+from test_arrivals import paused_target
 from test_stale_guests import (WRITE, assert_cannot_move, assert_is_refused, bare_guest, images, linux_guest, migrated,
                                verdict, wait_until_free, writing)
 
@@ -194,6 +195,22 @@ def test_on_a_socket_only_the_guest_with_the_older_memory_is_refused(cast, is_pa
     stale = arrival(stale, first)
     stale.qmp("cont")
     assert verdict(stale.export) == "refused"
+
+
+def test_the_name_of_a_failed_migration_does_not_keep_out_the_next_target(cast):
+    lab = cast.lab(hosts=3)
+    here, there, third = images(lab)
+    source = writing(cast.qemu(blockdev(here)))
+    name_successor(lab, there)
+    left_over = paused_target(cast, blockdev(there))
+    assert source.migrates_to(left_over) and not source.qmp("cont")
+    target = paused_target(cast, blockdev(third))
+    assert writing(source, "B").migrates_to(target)
+    source.quit()
+    assert not target.qmp("cont") and target.reads("B", MiB)
+    writing(target, "C").quit()
+    assert_is_refused(left_over, there)
+    writing(cast.qemu(blockdev(here)), "D")
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -609,7 +609,7 @@ def test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_
     guest = cast.target(blockdev(there, locking="off"))
     assert source.migrates_to(guest)
     source.quit()
-    wait_until_free(lab, there)
+    wait_until_held(lab, here, "h1")
     name_successor(lab, here)
     lab.atsfs("handoff", here, "--cancel")
     run("truncate", "-s", "2G", there, timeout=120)
