@@ -103,3 +103,4 @@ As before, a skipped test and a known issue that passes do not fail it. `./dev t
 | `test_a_target_that_has_not_written_outlasts_a_resize_and_a_failed_migration_of_its_own` | It waits until the target holds the image, which is free for only 0.1 s. That is one more demand, and the rest is the same. |
 | `test_a_guest_that_saw_no_cache_is_flushed_though_its_note_has_gone` | Its guest arrives from no source, so its export has `--unchecked`. It is about flushes, and the assertions are the same. |
 | `test_the_name_of_a_failed_migration_does_not_keep_out_the_next_target` | New, for [a bug](../bugs/old-name-kept-out-the-next-target.md). The test that found it is unchanged. |
+| `test_target_whose_guest_has_no_rings_yet` | Its migration crawls until both daemons have seen the connection, which alone carries this ticket. The assertions are the same. |

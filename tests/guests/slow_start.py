@@ -22,9 +22,9 @@ def links_seen(hosts, qemu):
 
 
 @contextlib.contextmanager
-def until_connection_is_seen(hosts, source, target):
+def until_connection_is_seen(hosts, source, target, has_no_ring=False):
     """Start a crawling migration in this. It gives up waiting for a daemon that has no reason to poll."""
-    sides = [target] + [source] * any("locking=off" in str(word) for word in source.process.args)
+    sides = [target] + [source] * (has_no_ring or any("locking=off" in str(word) for word in source.process.args))
     before = [links_seen(hosts, side) for side in sides]
     yield
     with contextlib.suppress(TimeoutError):

@@ -8,6 +8,7 @@ import pytest
 from guest import QmpError, qemu_version
 from machines import BOTH_PATHS, IO_ERROR, MOUNT, VHOST, Disk
 from processes import wait_until
+from slow_start import CRAWL, until_connection_is_seen
 
 both_paths = pytest.mark.parametrize("disk", BOTH_PATHS, ids=str)
 
@@ -86,7 +87,11 @@ def test_target_whose_guest_has_no_rings_yet(make_fleet, meanwhile):
     source = fleet.wake(fleet.lab.hosts[0], VHOST)
     set_driver(source, "unbind")
     target = fleet.target(fleet.lab.hosts[1], VHOST, arguments=["-S"])
-    source.migrate_to(target)
+    with until_connection_is_seen(fleet.lab.hosts, source, target, has_no_ring=True):
+        source.begin_migration(target, CRAWL)
+    source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    for side in (source, target):
+        side.wait_for_migration("completed")
     if meanwhile == "source writes":
         source.qmp("cont")
         set_driver(source, "bind")
