@@ -20,9 +20,13 @@ BOOT_OFFSETS = itertools.count(100, 100)  # libvirt tells its own labels by the 
 SYSTEM_PATHS = ["/etc/libvirt", "/run/libvirt", "/var/lib/libvirt", "/var/log/libvirt",
                 "/var/cache/libvirt", "/etc/passwd", "/etc/group"]
 
-# A copy of another lab's mount in here would keep that one from ending.
+# A copy of another lab's mount in here would keep that one from ending. umount(8) would read the
+# mount table again for each, which beside many labs takes most of a minute.
 START = """set -e
-awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts | xargs -r umount -lc || true
+awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts |
+  xargs python3 -IS -c 'import ctypes, sys
+MNT_DETACH = 2
+for path in sys.argv[1:]: ctypes.CDLL(None).umount2(path.encode(), MNT_DETACH)' || true
 for path in $SYSTEM_PATHS; do mount --bind "$OWN$path" "$path"; done
 mount --bind "$MOUNT" "$VOLUME"
 mount --make-shared "$OWN/exports"
