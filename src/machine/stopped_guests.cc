@@ -29,6 +29,7 @@ std::vector<fs::path> other_volumes_of(Process guest, const MountEntry& mount) {
   std::vector<fs::path> found;
   std::error_code ignored;
   for (const fs::path& path : fs::directory_iterator(directory_of(mount), ignored)) {
+    if (path.filename() == mount.device_number) continue;  // spares a read of the mount table
     std::ifstream file(path);
     std::string mountpoint;
     file >> std::quoted(mountpoint);
