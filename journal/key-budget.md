@@ -31,8 +31,11 @@ watched, so a dead one is found only when it is needed.
 
 ## A power cut
 
-A host that boots with a new initiator name cannot replace its old keys. So 240 old keys leave room for eight hosts, which must take over all the rest
-before anybody else gets in. A mount therefore waits 45 s for room. Meanwhile it only reads the list, and registers again when that has shrunk: without that
+A host that boots with a new initiator name cannot replace its old keys. So 240 old keys leave room for eight hosts, each of which takes over its own last life
+and so makes room for the next wave. A mount waits until no host's key has gone for 45 s, and ten times that at most. With a plain 45 s most mounts failed.
+All 120 can write after 133 to 142 s in three seeds, which misses the target of 60 s. It takes 8 resets, or 23 with silent aborts (we had guessed 18 at most), and some 37 changes of keys a host.
+Only [ending hosts that nobody needs](taking-over-together.md) met it.
+A waiting mount only reads the list, and registers again when that has shrunk: without that
 rule the refused REGISTERs held up the simulated array so much that mounts failed.
 
 | 120 hosts on the `limited` array, in the simulation, three seeds | Every image writable | PERSISTENT RESERVE OUT |

@@ -31,6 +31,15 @@ def join_by_relay(cast, lab):
 
 
 @pytest.mark.compute
+@known_issue("dead hosts' keys fill the LUN, and each goes only when its host is needed")
+def test_a_fleet_that_boots_with_new_initiator_names_finds_room():
+    scenario = "hosts_that_boot_with_new_initiator_names_wait_for_room"
+    done = run(program("atsfs-sim"), "scenario", scenario, "--count", 3, check=False)
+    assert done.returncode == 0 or "an image was not writable for" in done.stderr, done.stderr
+    expect(done.returncode == 0, done.stderr)
+
+
+@pytest.mark.compute
 @known_issue("nothing stops a plain write that comes late")
 def test_timed_fencing_keeps_out_a_write_that_is_later_than_it_allows():
     done = run(program("atsfs-sim"), "scenario", "timed_fencing_fails_beyond_its_delay", check=False)

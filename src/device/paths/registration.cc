@@ -66,9 +66,12 @@ Task<Status> Registration::register_key(Key key, Duration wait_for_room) {
   }
   links_.changed().notify_all();
 
-  const Instant give_up_at =
-      runtime_.now() + (guard("joiner_waits_for_room") ? wait_for_room : Duration::zero());
+  // Dead hosts' keys go a few at a time, as each is needed. So the wait begins again when one goes.
+  constexpr int most_waits = 10;
+  const Instant began = key_went_at_ = runtime_.now();
+  const Duration wait = guard("joiner_waits_for_room") ? wait_for_room : Duration::zero();
   auto refused = [&](const Link& link) {
+    const Instant give_up_at = std::min(key_went_at_ + wait, began + most_waits * wait);
     const bool may_yet_find_room = link.lacks_room() && runtime_.now() < give_up_at;
     return link.attempts() != attempts[link.index()] && link.was_refused() && !may_yet_find_room;
   };
@@ -223,6 +226,11 @@ Task<Status> Registration::give_key(Link& link) {
 
 Task<Status> Registration::register_path(Link& link, const std::vector<uint64_t>& present) {
   uint64_t key = key_of(link);
+  std::vector<uint64_t> listed = present;
+  std::erase_if(listed, [](uint64_t other) { return !is_kind({other}, KeyKind::host); });
+  std::ranges::sort(listed);
+  if (!std::ranges::includes(listed, hosts_keys_)) key_went_at_ = runtime_.now();
+  hosts_keys_ = std::move(listed);
   // Every waiting host looks twice a second, and a REGISTER may hold up the whole array.
   const bool is_still_full = present.size() >= link.key.full_at &&
                              runtime_.now() < link.key.full_until && link.lacks_room();

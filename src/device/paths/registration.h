@@ -63,6 +63,8 @@ class Registration {
   bool has_left_ = false;
   bool reservation_seen_ = false;
   std::set<uint64_t> replaced_keys_;
+  std::vector<uint64_t> hosts_keys_;  // as last listed, and sorted
+  Instant key_went_at_;               // when one of those last did
 };
 
 }  // namespace atsfs

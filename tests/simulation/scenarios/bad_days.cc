@@ -249,7 +249,8 @@ SCENARIO(a_host_that_did_not_fall_silent_with_many_waits_for_a_need) {
   fleet.finish_day(2);
 }
 
-void cut_all_power(uint64_t seed, bool with_new_identities) {
+void cut_all_power(uint64_t seed, bool with_new_identities, Duration limit = 1min,
+                   uint64_t most_resets = 2, uint64_t changes_each = 20) {
   constexpr Duration outage = 10s;
   Fleet fleet(seed, {});
   fleet.mount_with_images();
@@ -268,18 +269,26 @@ void cut_all_power(uint64_t seed, bool with_new_identities) {
   for (size_t host = 0; host < fleet.cluster.hosts(); ++host) {
     restarts.push_back(&fleet.restart_guest(host, host));
   }
-  require_writable(fleet, restarts, back, 1min);
+  require_writable(fleet, restarts, back, limit);
   const uint64_t changes = fleet.count(reserve_out) - changes_before;
   trace("it cost {} changes of keys", changes);
-  require(changes <= 20 * fleet.cluster.hosts(), "P9", "it cost {} changes of keys", changes);
+  require(changes <= changes_each * fleet.cluster.hosts(), "P9", "it cost {} changes of keys",
+          changes);
   fleet.require_room_for_a_repair();
-  fleet.finish_day(2);
+  fleet.finish_day(most_resets);
 }
 
 SCENARIO(a_power_cut_of_everything_costs_a_minute_at_most) { cut_all_power(seed, false); }
 
 // The old keys fill the LUN until one of the few hosts that find room has taken their owners over.
 SCENARIO(hosts_that_boot_with_new_initiator_names_wait_for_room) { cut_all_power(seed, true); }
+
+// Each takes over only its own last life. So they get in by waves of about 20 s, nine at most.
+// Nothing promises that they share resets, so each takeover may have one.
+SCENARIO(hosts_that_boot_with_new_initiator_names_get_in_by_waves) {
+  constexpr int waves = 9;
+  cut_all_power(seed, true, waves * 20s, Site{}.hosts, waves * 6);
+}
 
 // Every host loses writes there. With four paths, the controller has two of the ports.
 SCENARIO(a_controller_that_fails_under_a_fleet_holds_no_write_for_five_seconds) {
