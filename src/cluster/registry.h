@@ -48,8 +48,6 @@ class Registry {
   Task<Result<bool>> need_and_await(Incarnation host);
   // The live peers whose last heartbeat we saw about when we saw that of `silent`.
   std::vector<Peer> silent_with(const Peer& silent) const;
-  // A need for one of those, which counts although its grace has a moment left.
-  void need_when_due(const Peer& as_seen);
   void on_need(std::function<void()> call);  // once
 
   Task<Status> refresh();

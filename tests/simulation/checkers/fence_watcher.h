@@ -38,7 +38,6 @@ class FenceWatcher {
   void observe_slot(const SlotWrite& write);
   void vacate(SlotIndex index);
   bool has_lost_only_its_twin(Incarnation kept) const;
-  bool goes_with_others(Incarnation victim, Duration grace) const;
   void require_a_need(Incarnation victim, bool was_overdue, const Fate& recoverer) const;
   void observe_name(SlotIndex index, const SlotRecord& slot);
 
