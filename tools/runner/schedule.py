@@ -95,7 +95,8 @@ class Schedule:
         """What it may book. Once no daemons wait for the common cores, computing gets those too."""
         needs = needs_of(job)
         choices = [needs] if self.reserved else []
-        if not self.reserved or all(other.kind != "processes" for other in self._waiting):
+        may_spread = job.kind != "processes" and all("reserved" in needs_of(other) for other in self._waiting)
+        if may_spread or not self.reserved:
             choices.append(on_common_cores(needs))
         return [{name: min(amount, self._capacity[name]) for name, amount in choice.items()} for choice in choices]
 
