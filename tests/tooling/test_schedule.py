@@ -79,6 +79,6 @@ def test_no_daemon_runs_on_the_cores_of_an_emulated_host(cores):
 
 
 def test_a_wide_job_does_not_wait_for_the_longest_emulated_host():
-    longest, wide = job_of("processes", Cost(900, 900, 0, True)), job_of("compute", Cost(100, 4000, 0))
+    longest, wide = job_of("processes", Cost(900, 900, 0, True)), job_of("compute", Cost(100, 800, 0))
     jobs = [longest, wide, job_of("processes", Cost(10, 10, 0, True)), job_of("processes", Cost(10, 10, 0))]
-    assert all(longest in places for _, places in moments(jobs, 32))
+    assert all(longest in places for _, places in moments(jobs, 16))
