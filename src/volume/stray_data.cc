@@ -7,9 +7,9 @@
 namespace atsfs {
 namespace {
 
-constexpr uint64_t whole_mebibytes = 64;  // are read before the sampling begins
+constexpr uint64_t whole_mebibytes = 16;  // are read before the sampling begins
 constexpr uint64_t samples = 256;
-constexpr uint64_t sample_sectors = 64 * KiB / sector_bytes;
+constexpr uint64_t sample_sectors = 8 * KiB / sector_bytes;
 
 // What cannot be read is lost already, and counts as blank.
 Task<Result<Bytes>> read_or_zeros(Device& device, Extent extent) {
