@@ -192,4 +192,5 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The promises, checked in January 2027](reviews/promise-check-2027-01.md)
 - [The scripts that showed the bugs of c8361e0, run again](reviews/scripts-of-c8361e0.md)
 - [The tests that changed since c9a541fd](reviews/changed-tests-since-c9a541fd.md)
+- [The changed histories, and the campaign of migrations](reviews/changed-histories-and-campaign.md)
 - [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md)

@@ -53,3 +53,12 @@ With the guard `guest_shows_a_ticket` removed, a journey on the mount failed in 
 probably since its image is hardly ever free. The stale guest that waits for a free image was added for that, but the trial was not repeated.
 
 At first a fault came at any time in an attempt. Under libvirt most of that time passes before the target's QEMU exists, so faults seldom met a switchover.
+
+## Later runs
+
+A longer run ended early, for a reason that its log does not give. It finished one journey, on a socket: 28 attempts, 25 migrations, 16 faults and 11 stale guests tried,
+with no failure. Its unfinished journeys have no verdict.
+
+The short form was then repeated over all nine ways, at loads of up to 280. **34 of 36 journeys passed,** with 136 migrations. Two never began, as libvirtd took over a minute
+to start. Beside them, 20 of 20 runs of the histories with migrations or file exports passed.
+[The review](reviews/changed-histories-and-campaign.md) has the change to libvirtd's start, and what the campaign lets pass.
