@@ -194,3 +194,4 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The tests that changed since c9a541fd](reviews/changed-tests-since-c9a541fd.md)
 - [The changed histories, and the campaign of migrations](reviews/changed-histories-and-campaign.md)
 - [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md)
+- [The promises, checked with tickets](reviews/promise-check-with-tickets.md)

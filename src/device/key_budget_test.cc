@@ -80,6 +80,7 @@ TEST(KeyBudget, NoPathGivesItsKeyBackWithAWriteInsideTheArray) {
     host.array.inject(
         {.effect = hold_inside, .scope = {.operations = {Operation::write}}, .count = 4});
     std::vector<Pending<Status>> writes;
+    writes.reserve(4);
     for (uint64_t sector = 0; sector < 4; ++sector) {
       writes.push_back(host.start(DeviceRig::fill(host.device, {{sector}, 1}, 1)));
     }

@@ -2,8 +2,8 @@
 // ticket.
 //
 // libvirt calls no hook for the second kind. So its hook lists the first kind, in a file that the
-// daemon of any volume can read: /run/atsfs/domains/BIRTH, or BIRTH-PID where births are not unique.
-// That is a JSON object, which has a list of paths within each volume, by the volume's id.
+// daemon of any volume can read: /run/atsfs/domains/BIRTH, or BIRTH-PID where births are not
+// unique. That is a JSON object, which has a list of paths within each volume, by the volume's id.
 //
 // Paths are listed, and not files, because QEMU opens a disk again by its name. Another file that
 // has got that name has not been plugged in.

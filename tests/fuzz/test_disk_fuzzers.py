@@ -4,6 +4,7 @@ The seed and the number of runs are fixed, so that a failure is the code's and n
 For a longer hunt: build-asan/fuzz/mount_fuzz -jobs=8 -max_total_time=3600 SCRATCH_DIRECTORY
 """
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -23,4 +24,5 @@ def test_fuzzer_finds_nothing(name, tmp_path):
     command += ["-max_len=600" if name == "records_fuzz" else "-max_len=64", tmp_path, *kept]
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, errors="replace")
     assert done.returncode == 0, done.stderr[-6000:]
-    assert f"Done {RUNS[name]} runs" in done.stderr
+    # libFuzzer counts one more if it runs its last input again, to look for a leak.
+    assert int(re.search(r"Done (\d+) runs", done.stderr)[1]) >= RUNS[name]
