@@ -49,3 +49,32 @@ It is forgotten at a release, and holds 1,024 blocks of a file. A guest's next `
 - The race of an unmount with a free now shows in one seed of 250, where it showed in one of 70. Its mutation runs 1,500 seeds in place of 300.
 
 Idle hosts do not take deleted files from a busy one. With one budget for all hosts, that would gain nothing.
+
+## On real processes
+
+`./dev bench fleet-trim,mass-delete --latencies 200us` has 120 hosts with default settings, 45,000 requests a second, and an array of 100,000 commands a second.
+c9a541fd and 88a78f7f took turns, three times each, on a machine of 32 cores that ran nothing else. Each run has 5 s of calm and then 15 s of freeing, and every answer was right.
+
+| | c9a541fd | 88a78f7f |
+|---|---|---|
+| Trim: calm p99, ms | 3.18, 2.93, 2.70 | 5.08, 5.57, 2.46 |
+| p99 meanwhile | 1,730, 1,860, 1,800 | 5.73, 8.00, 5.93 |
+| Their ratio (target: 2) | 544, 635, 667 | 1.13, 1.44, **2.41** |
+| The worst second's p99 | 2,215, 2,315, 2,198 | 11.7, 14.1, 11.7 |
+| MiB freed a second | at least 483, 437, 443 | **1,520, 1,230, 1,500** |
+| Stolen time, % | 4, 10, 4 | 4, 17, 8 |
+| Deletion: calm p99, ms | 3.10, 3.16, 3.85 | 2.51, 3.41, 3.54 |
+| p99 meanwhile | 2.95, 3.28, 3.57 | 2.47, 3.92, 3.98 |
+| MiB freed a second (target: 3,641) | 164, 161, 161 | 3,920, 3,820, 3,850 |
+| GiB said to be waiting | 158 | 28,800 |
+| Stolen time, % | 6, 7, 10 | 1, 8, 9 |
+
+- The two trims that met the target had a disturbed calm. Against the usual 3 ms the three ratios would be 1.9, 2.7 and 2.0, so the target is not shown.
+  The first second is the worst or nearly so, at 9 to 14 ms, and most later ones have 3 to 8. We did not trace it. The 960 trims themselves are not paced.
+- A trim frees more slowly than a deletion, probably because each host has too few blocks in a region to share a visit.
+- The old trim's rate is over a time that includes a slow reading back. Over the 15 s alone it cannot have passed 1,110.
+- The deletion's rate is 5% over its target, and is of its first 15 s only.
+
+To save time the scenarios were set up side by side and measured in turn, so 169 idle daemons ran beside a trim, and 49 beside a deletion. The wait for the reserve ended
+135 s after the start. Setting up took 88a78f7f 70 s longer, so one of its hosts was still filling the reserve, and none of c9a541fd's was.
+The pace and the shared visits were not measured apart on real processes.

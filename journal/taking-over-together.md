@@ -49,3 +49,36 @@ one of those four orderings. The board's format is as before, so a host of c9a54
 - That left four to seven resets in 4 of 24 seeds. A host whose own login had taken 16 s still called its other path failed after 5 s. It now allows for the queue that it has seen, and 24 seeds of 24 pass.
 - The time of the last login was remembered for ever, once resets no longer renewed it, and made the board wait 1.4 s. A mutation that stayed green showed it.
 - A host that was fenced while a session waited for its answers then logged that session in. Seeds 1000000220 and 1000000394 showed it.
+
+## On real processes
+
+These are of 2b078529, which ends no host that nobody needs: 120 hosts with default settings, 15,000 images on a new volume, and 45,000 requests a second.
+There is only one run of each, on 32 cores. The scenarios were set up side by side and measured in turn, so up to 312 daemons of other volumes ran beside them.
+
+| Scenario | Result | Stolen time |
+|---|---|---|
+| `few-keys` | 240 keys of 256, and 145 of 182 for 48 hosts with four paths. Every command worked. | |
+| `many-deaths` | **32 resets**, and 64 changes of keys. Every image was writable after **36.6 s**. The survivors' longest request took 0.096 s. Every synced page was read back. | 19% |
+| `power-cut` | **Failed.** A mount gave up, with "the LUN has no room for another key", so nothing was read back. | |
+| `controller` | One reset, and 359 changes of keys. The longest request took 3.54 s. | 18% |
+| `restart-all` | No reset, and two changes of keys for each at most. The longest request took 0.27 s. | 5% |
+
+The simulation was too hopeful twice, and we have traced neither case.
+
+- No two takeovers shared a reset. The scenario starts 88 guests at a time, in the order of their hosts, and each dead host had 125. So the next host is probably needed only
+  when the last has been taken over: 32 times 0.67 s after the grace. The board's wait of 0.4 s is then pure cost.
+- After the power cut, 240 old keys leave room for eight hosts at a time. [A mount waits](key-budget.md#a-power-cut) while keys keep going, which was enough in three seeds, and was not here.
+
+**What the budget of keys costs guests.** It leaves each of 48 hosts three sessions, where c9a541fd had four. This is `storm` through vhost-user-blk at 200 us.
+
+| | The number, ms | The other hosts' p99 | Commands for each first write |
+|---|---|---|---|
+| c9a541fd | 1.45, 1.40, 1.44 | 1.13, 1.12, 1.15 | 3.09, 3.10, 3.09 |
+| 88a78f7f | **1.72, 1.82, 1.69** | **1.60, 1.67, 1.56** | **3.26, 3.25, 3.26** |
+| 2b078529 | 2.83, 2.44, 2.36 | 2.44, 2.15, 2.09 | 3.23, 3.25, 3.34 |
+| The same, with no filling of the journals | 2.24, 2.02, 2.34 | 2.04, 1.80, 2.11 | 3.23, 3.31, 3.24 |
+| 2b078529 with `--max-keys=256` | 1.26, 1.34, 1.26 | 1.02, 1.06, 1.01 | 3.11, 3.11, 3.20 |
+| The same, with no filling of the journals | 2.15, 1.37, 1.32 | 1.69, 1.09, 1.04 | 3.07, 3.27, 3.11 |
+
+Only the rows of each pair took turns. The first pair had 0.13% of its time stolen at most. The second had up to 2.6%, and 96 more idle daemons beside it than the third, so it overstates the cost.
+The round of 2.15 had 1.9% stolen, and the third pair's others none. We had first blamed the filling of the journals, but with four sessions it costs nothing that shows.
