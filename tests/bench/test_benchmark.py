@@ -21,7 +21,9 @@ def run_benchmark(*arguments):
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
         "fleet-trim,mass-delete",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
-        "host,storm-busy,storm-cold,storm-volatile,checkpoints",
+        "host,storm-cold,storm-volatile,checkpoints",
+        # It offers half of the rate that it has just reached, so its share of the cores must not change.
+        pytest.param("storm-busy,storm", marks=pytest.mark.alone),
         "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs",
         "few-keys,many-deaths,power-cut,controller,restart-all",
         "fleet,failures,handoff,restart,mount",
