@@ -149,8 +149,7 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
   lacks_its_arrival_ = false;
   if (!looked && record_.state == connected) refuse(looked.error());
   save();
-  // Once this host has heard the source's, the ring's ticket outlasts the death of that.
-  if (hold_ && record_.state == connected) (void)co_await tickets::match_links(hold_->handle());
+  co_await hear_source(is_new && is_incoming);
   if (is_new && hold_) co_await report_no_cache_if_true();
 }
 

@@ -79,6 +79,7 @@ class ImageDisk final : public Disk {
   Task<Status> open();
   Task<> close();
   Task<Status> look_at_image();
+  Task<> hear_source(bool may_wait);
   Task<Status> keep_looking(Error failure);
   std::unique_ptr<ImageHold> restore_hold();
   void follow(Handle& handle);

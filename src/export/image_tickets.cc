@@ -39,6 +39,24 @@ void ImageDisk::note_token(const Token& token) {
   save();
 }
 
+// Once this host has heard the source's, the ring's ticket outlasts the death of that. If either
+// has only just mounted, that takes a heartbeat. QEMU waits for our first answer meanwhile.
+Task<> ImageDisk::hear_source(bool may_wait) {
+  constexpr Duration patience = 1500ms;
+  const Instant deadline = host_.loop().now() + patience;
+  while (hold_ && record_.state == connected) {
+    (void)co_await tickets::match_links(hold_->handle());
+    if (!may_wait || !hold_ || leaving_ || host_.loop().now() >= deadline) break;
+    const Handle& handle = hold_->handle();
+    const GuestState& guest = handle.token().guest;
+    if (guest.credential.is_heard || !guest.awaits_its_first_hold() ||
+        !handle.is_held_for(Access::exclusive)) {
+      break;
+    }
+    co_await host_.loop().sleep(retry_interval);
+  }
+}
+
 void ImageDisk::show(Credential credential) {
   if (is_read_only()) return;
   shown_ = credential;
