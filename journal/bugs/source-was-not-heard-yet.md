@@ -6,3 +6,5 @@ Broken: a rightful guest lost its disk. Fixed. Found by `test_switchover_while_t
 connected. Within a heartbeat of either host's mount there was nothing to see yet.
 
 **Fix.** A QEMU with `-incoming` waits up to 1.5 s for its first answer, until the holder has been heard.
+
+**Test.** `test_a_host_that_has_just_mounted_takes_the_guest_of_a_stopped_daemon`.

@@ -188,6 +188,21 @@ def assert_source_goes_on(source):
     source.wait_for_progress().finish_load()
 
 
+def test_a_host_that_has_just_mounted_takes_the_guest_of_a_stopped_daemon(make_fleet):
+    fleet = make_fleet(hosts=1)
+    fleet.create_image(VHOST)
+    source = fleet.wake(fleet.lab.hosts[0], VHOST).start_load()
+    target = fleet.target(fleet.lab.add_host(), VHOST)
+    source.begin_migration(target, bytes_per_second=10**5)
+    source.wait_for_migration("active")
+    source.host.stop()
+    source.qmp("migrate-set-parameters", {"max-bandwidth": 10**10})
+    if qemu_version() >= (11, 0):
+        return assert_source_goes_on(source)
+    target.wait_for_migration("completed")
+    target.wait_for_progress().finish_load()
+
+
 def test_switchover_while_the_daemon_is_down_after_an_orderly_stop(make_fleet):
     fleet = make_fleet()
     source, target = source_and_target(fleet, VHOST)
