@@ -63,11 +63,12 @@ There is only one run of each, on 32 cores. The scenarios were set up side by si
 | `controller` | One reset, and 359 changes of keys. The longest request took 3.54 s. | 18% |
 | `restart-all` | No reset, and two changes of keys for each at most. The longest request took 0.27 s. | 5% |
 
-The simulation was too hopeful twice, and we have traced neither case.
+We have traced neither miss on real processes.
 
 - No two takeovers shared a reset. The scenario starts 88 guests at a time, in the order of their hosts, and each dead host had 125. So the next host is probably needed only
   when the last has been taken over: 32 times 0.67 s after the grace. The board's wait of 0.4 s is then pure cost.
-- After the power cut, 240 old keys leave room for eight hosts at a time. [A mount waits](key-budget.md#a-power-cut) while keys keep going, which was enough in three seeds, and was not here.
+- After the power cut, 240 old keys leave room for eight hosts at a time. A mount of that commit waited a plain 45 s, which fails in the simulation too.
+  Since 300fe0e2 [it waits while keys keep going](key-budget.md#a-power-cut), but this run is older than that.
 
 **What the budget of keys costs guests.** It leaves each of 48 hosts three sessions, where c9a541fd had four. This is `storm` through vhost-user-blk at 200 us.
 
