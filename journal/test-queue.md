@@ -52,3 +52,11 @@ Played through with those costs, the schedule takes 23 minutes on 32 cores, 53 o
 
 We did not move all starts of programs into a helper process. A child's close publishes the file's changes, and [tests rely on that](bugs/test-waits-for-its-own-child.md) before they set a stall,
 so the helper would change what those 265 tests do. The runner instead kills a job that outlasts its limit, so such a hang fails the run and no longer stops it.
+
+## The first whole run
+
+On 32 cores, 0d9193a2's 4,298 tests took 1,532 s without the builds, which misses 20 minutes. The guide took 1,044 s, the last unit test ended at 1,188 s, and the tests that run alone took the rest.
+The costs are now that run's. Two tests failed:
+
+- One showed [a real race](bugs/source-was-not-heard-yet.md), which only a quick machine reaches.
+- The benchmark's `storm-busy` shed requests. It offers half of the rate that it has just reached, and the queue's first minutes are its busiest. It now runs alone, with the same checks.
