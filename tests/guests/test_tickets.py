@@ -5,6 +5,8 @@ import re
 import shlex
 import socket
 
+import time
+
 import pytest
 from bare_qemu import blockdev, drive
 from cast import create, fence, name_successor, peek, vouch
@@ -239,6 +241,7 @@ def test_an_old_save_is_not_fed_to_a_target_of_the_guest_that_went_on(cast, lock
     saved = save(guest, lab.directory / "saved")
     assert not guest.qmp("cont")
     save(writing(guest, "B"), lab.directory / "later")
+    time.sleep(3)  # in which the daemons would pass its ticket on, if they counted that connection
     guest.quit()
     assert not target.qmp("migrate-incoming", uri=f"exec:cat {saved}")
     assert_is_refused(settled(target), there)
@@ -255,6 +258,7 @@ def test_a_connection_from_before_its_source_went_on_carries_no_ticket(cast, loc
     assert not guest.qmp("cont")
     name_successor(lab, there)
     save(writing(guest, "B"), lab.directory / "later")
+    time.sleep(3)  # in which the daemons would pass its ticket on, if they counted that connection
     guest.quit()
     assert not target.qmp("migrate-incoming", uri=f"exec:cat {saved}")
     assert_is_refused(settled(target), there)
