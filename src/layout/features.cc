@@ -28,6 +28,12 @@ std::string name_of(Feature feature) {
       return "settings_note";
     case Feature::filled_journals:
       return "filled_journals";
+    case Feature::policies:
+      return "policies";
+    case Feature::status_pages:
+      return "status_pages";
+    case Feature::mending:
+      return "mending";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }
@@ -37,6 +43,21 @@ std::string name_of(Feature feature) {
 
 void play_a_newer_version() { plays_newer = true; }
 void know_unreleased(Features features) { known_to_tests = features; }
+
+Features Features::released() {
+  Features all = of_the_format();
+  for (const Feature feature : {
+           Feature::handoffs,
+           Feature::stale_guests,
+           Feature::tickets,
+           Feature::initiator_names,
+           Feature::settings_note,
+           Feature::filled_journals,
+       }) {
+    all = all | of(feature);
+  }
+  return all;
+}
 
 Features Features::of_this_program() {
 #ifdef ATSFS_TEST_HOOKS

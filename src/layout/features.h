@@ -22,6 +22,9 @@ enum class Feature : uint8_t {
   initiator_names = 11,  // a slot says which iSCSI name its host was given, and at which ports
   settings_note = 12,    // every program keeps the note of the settings, which dates the copy too
   filled_journals = 13,  // a slot says how far its journal has a page in every place
+  policies = 15,         // a file may be protected, and a directory may have a quota and limits
+  status_pages = 16,     // each host publishes a page of status
+  mending = 18,          // a host may mend a damaged record while others run
   for_tests = 31,        // adds nothing, and only a build with test hooks can know it
 };
 
@@ -30,11 +33,7 @@ struct Features {
 
   static constexpr Features of(Feature feature) { return {uint32_t(1) << uint8_t(feature)}; }
   static constexpr Features of_the_format() { return {0b11111}; }
-  static constexpr Features released() {
-    return of_the_format() | of(Feature::handoffs) | of(Feature::stale_guests) |
-           of(Feature::tickets) | of(Feature::initiator_names) | of(Feature::settings_note) |
-           of(Feature::filled_journals);
-  }
+  static Features released();
   // A build with test hooks plays a newer version if ATSFS_PLAYS_NEWER is in its environment.
   static Features of_this_program();
 

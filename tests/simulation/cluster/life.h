@@ -17,8 +17,8 @@
 namespace atsfs::sim {
 
 // What an older version of atsfs would know.
-inline constexpr Features older_features = Features::released();
-inline constexpr Features newer_features = older_features | Features::of(Feature::for_tests);
+inline const Features older_features = Features::released();
+inline const Features newer_features = older_features | Features::of(Feature::for_tests);
 
 class Life;
 
