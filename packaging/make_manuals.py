@@ -47,12 +47,19 @@ def main(program, man_directory):
     def ask(*arguments):
         return subprocess.check_output([program, *arguments], text=True)
 
+    def add_pages_below(*words: str) -> list[str]:
+        listed = ask(*words, "--help").partition("Subcommands:")[2].partition("\n\n")[0]
+        parent, names = "-".join(["atsfs", *words]), []
+        for command in re.findall(r"^  ([a-z][\w-]*) ", listed, re.MULTILINE):
+            name = f"{parent}-{command}"
+            related = [parent, *add_pages_below(*words, command)]
+            pages[name] = to_manual(name, ask(*words, command, "--help"), version, related)
+            names.append(name)
+        return names
+
     version, overview = ask("--version").strip(), ask("--help")
-    commands = re.findall(r"^  ([a-z][\w-]*) ", overview.partition("Subcommands:")[2], re.MULTILINE)
     pages = {}
-    for command in commands:
-        name = f"atsfs-{command}"
-        pages[name] = to_manual(name, ask(command, "--help"), version, ["atsfs"])
+    add_pages_below()
     pages["atsfs"] = to_manual("atsfs", overview, version, [*pages, "mount.atsfs"])
     pages["mount.atsfs"] = Path(__file__).with_name("mount.atsfs.8").read_text()
 

@@ -3,6 +3,7 @@
 
 #include "daemon/daemon.h"
 #include "daemon/guest_commands.h"
+#include "daemon/snapshot_commands.h"
 
 namespace atsfs {
 namespace {
@@ -67,6 +68,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("state", std::bind_front(state, &daemon));
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   add_guest_commands(daemon);
+  add_snapshot_commands(daemon);
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));

@@ -14,6 +14,7 @@ class Images {
   // The index must be in range.
   std::shared_ptr<Image> get(FileId file);
   std::shared_ptr<Image> find(FileId file) const;
+  const std::map<FileId, std::shared_ptr<Image>>& all() const { return images_; }
   size_t open_count() const;
   std::vector<std::shared_ptr<Content>> with_unrecorded_times() const;
 

@@ -50,6 +50,7 @@ Features Features::released() {
            Feature::handoffs,
            Feature::stale_guests,
            Feature::tickets,
+           Feature::snapshots,
            Feature::initiator_names,
            Feature::settings_note,
            Feature::filled_journals,

@@ -8,11 +8,12 @@
 namespace atsfs {
 
 inline constexpr const char* request_xattr = "trusted.atsfs.request";
-inline constexpr size_t max_files_per_request = 32;
+inline constexpr size_t max_files_per_request = 33;
 inline constexpr size_t max_request_message_bytes = 240;
 
 struct SnapshotRequest {
-  enum class Operation : uint8_t { create, remove, make_clonable, flatten };
+  // `undo` removes the snapshot only if the `create` with this id has made it.
+  enum class Operation : uint8_t { create, remove, make_clonable, flatten, undo };
   enum class State : uint8_t { asked, taken, done, failed };
 
   RequestId id;
@@ -21,13 +22,16 @@ struct SnapshotRequest {
   State state = State::asked;
   uint8_t cause = 0;          // of a failure
   std::string name;           // of the snapshot; empty for `flatten`
-  std::vector<FileId> files;  // of the group; a failure keeps only the first
+  std::vector<FileId> files;  // a directory is all below it; a failure keeps only the first
   std::string message;        // of a failure
+  Incarnation holder;         // only this one may take it,
+  Tenure tenure;              // and only in this tenure of the first file
+  SnapshotIdentity identity;  // for `create`; 0 draws one
 
   bool operator==(const SnapshotRequest&) const = default;
   static void fields(auto& codec, auto& self) {
     codec(self.id, self.asker, self.operation, self.state, self.cause, self.name, self.files,
-          self.message);
+          self.message, self.holder, self.tenure, self.identity);
   }
   bool is_valid(const Geometry& geometry) const;
 

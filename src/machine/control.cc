@@ -68,7 +68,7 @@ Result<Json> call_daemon(const std::filesystem::path& path, const Json& request,
   return parse_answer(line);
 }
 
-Result<Json> call_through_restarts(const std::filesystem::path& path, const Json& request) {
+Result<Json> call_through_restarts(const std::filesystem::path& path, Json request) {
   ASSIGN(MountEntry mount, find_mount(path));
   for (int attempts = 1;; ++attempts) {
     const Result<std::string> line = exchange(mount, to_line(request), std::nullopt);
@@ -79,6 +79,7 @@ Result<Json> call_through_restarts(const std::filesystem::path& path, const Json
         statfs(mount.mountpoint.c_str(), &unused) != 0) {
       return fail(line.error());
     }
+    request["is_repeated"] = true;
     std::this_thread::sleep_for(gap_between_attempts);
   }
 }

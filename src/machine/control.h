@@ -38,7 +38,8 @@ Result<Json> call_daemon(const std::filesystem::path& path, const Json& request,
                          std::optional<Duration> limit = std::nullopt);
 
 // Likewise, but it asks the next daemon if this one dies or has died. For what may be done twice.
-Result<Json> call_through_restarts(const std::filesystem::path& path, const Json& request);
+// A request that is sent again has "is_repeated".
+Result<Json> call_through_restarts(const std::filesystem::path& path, Json request);
 
 // The inode number of a regular file, for FileId::from_inode_number().
 Result<uint64_t> file_at(const std::filesystem::path& path);

@@ -29,8 +29,9 @@ struct ImageContext : LeaseContext {
   Semaphore reading_ahead{session.runtime()};
   Semaphore reading_emptied_blocks{session.runtime(), 4};  // a MiB each: see part_discards.h
   PatchWindow patching{session.runtime()};
-  bool records_times = false;  // see names/attributes.h
-  bool is_hurried = false;     // see Volume::hurry()
+  bool records_times = false;    // see names/attributes.h
+  bool keeps_snapshots = false;  // see MountOptions
+  bool is_hurried = false;       // see Volume::hurry()
   uint64_t first_writes = 0, blocks_freed = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "map/snapshots.h"
 
 #include "base/hooks.h"
+#include "lease/file_records.h"
 
 namespace atsfs {
 namespace {
@@ -21,7 +22,7 @@ Task<Result<Semaphore::Permit>> take_turn_at(Content& file) {
 
 Result<SnapshotRow> find_snapshot(Content& file, const std::string& name) {
   if (const SnapshotRow* row = epochs_of(file).table().find(name)) return *row;
-  return fail(Code::not_found, "there is no snapshot '{}'", name);
+  return fail(no_such_snapshot(name));
 }
 
 Status check_room_for_an_epoch(Content& file) {
@@ -79,9 +80,42 @@ Task<Status> remove_row(Content& file, const std::string& name) {
   co_return co_await epochs_of(file).write(std::move(next));
 }
 
+const SnapshotRow* find_made_by(Content& file, const std::string& name, RequestId request) {
+  const SnapshotRow* row = epochs_of(file).table().find(name);
+  return row && request != RequestId{} && row->request == request ? row : nullptr;
+}
+
+// With the files' turns. True if an earlier attempt has made the whole group.
+Task<Result<bool>> settle_earlier_attempt(std::span<Content* const> files, const std::string& name,
+                                          RequestId request) {
+  std::vector<Content*> made;
+  for (Content* file : files) {
+    if (find_made_by(*file, name, request)) made.push_back(file);
+  }
+  if (made.empty()) co_return false;
+  const bool is_whole = made.size() == find_made_by(*made[0], name, request)->members;
+  if (is_whole || !guard("part_of_a_group_is_replaced")) co_return true;
+  reached("part_of_a_group_was_replaced");
+  for (Content* file : made) CO_TRY(co_await remove_row(*file, name));
+  co_return false;
+}
+
+Status check_all_may_take(std::span<Content* const> files, const std::string& name,
+                          const SnapshotOptions& options) {
+  for (Content* file : files) {
+    const Status may = check_may_take(*file, name);
+    if (may) continue;
+    if (files.size() == 1 || !options.name_of) return may;
+    return fail(may.error().code, "{}: {}", options.name_of(file->root().file),
+                may.error().message);
+  }
+  return ok();
+}
+
 }  // namespace
 
-Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request) {
+Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request,
+                            SnapshotOptions options) {
   CO_TRY(check_snapshot_name(name));
   // Two groups that overlap take their turns in one order.
   std::ranges::sort(files, {}, [](const Content* file) { return file->root().file; });
@@ -91,8 +125,10 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   for (Content* file : files) {
     CO_ASSIGN(Semaphore::Permit turn, co_await take_turn_at(*file));
     turns.push_back(std::move(turn));
-    CO_TRY(check_may_take(*file, name));
   }
+  CO_ASSIGN(const bool is_done, co_await settle_earlier_attempt(files, name, request));
+  if (is_done) co_return ok();
+  CO_TRY(check_all_may_take(files, name, options));
   Runtime& runtime = files[0]->runtime();
   TaskGroup group(runtime);
   for (Content* file : files) group.spawn(prepare_for_a_cut(*file));
@@ -100,14 +136,15 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
 
   // There is no wait from here until every file is cut. Workers run on, but once a file is cut,
   // each write to it needs the core.
-  for (Content* file : files) CO_TRY(check_may_take(*file, name));
+  CO_TRY(check_all_may_take(files, name, options));
   std::vector<SnapshotRow> rows;
   rows.reserve(files.size());
   for (Content* file : files) {
+    const SnapshotIdentity drawn{runtime.random()};
     rows.push_back({.epoch = epochs_of(*file).cut(),
                     .size = file->size(),
                     .time = rows.empty() ? runtime.wall_time() : rows[0].time,
-                    .identity = {runtime.random()},
+                    .identity = options.identity != SnapshotIdentity{} ? options.identity : drawn,
                     .request = request,
                     .members = uint16_t(files.size()),
                     .name = name});
@@ -127,6 +164,11 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
 Task<Status> remove_snapshot(Content& file, std::string name) {
   CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
   co_return co_await remove_row(file, name);
+}
+
+Task<Status> undo_snapshot(Content& file, std::string name, RequestId request) {
+  CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
+  co_return find_made_by(file, name, request) ? co_await remove_row(file, name) : ok();
 }
 
 Task<Status> roll_back(Content& file, std::string name) {
@@ -150,6 +192,35 @@ Task<Status> roll_back(Content& file, std::string name) {
   CO_TRY(written);
   // Even at the same size, this clears what an append left beyond the snapshot's end at its cut.
   co_return co_await file.truncate(row.size);
+}
+
+Task<Result<SnapshotTable>> read_snapshot_table(HostSession& session, FileId file) {
+  CO_ASSIGN(const auto root, co_await read_root(session, file, false));
+  if (!root.page.has_table) co_return SnapshotTable{.file = file};
+  // Our two reads can each have met one of the holder's two writes.
+  for (bool is_last = false;; is_last = true) {
+    CO_ASSIGN(const PageCopies copies,
+              co_await PageCopies::read(session, root.page.table_address(), 1, Lane::metadata));
+    const auto chosen = copies.choose<SnapshotTable>(0, session.geometry(), file);
+    if (chosen) co_return chosen->page;
+    CO_TRY(co_await read_file(session, file));  // or its blocks are another file's by now
+    if (is_last) co_return fail(chosen.error());
+  }
+}
+
+Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file) {
+  if (!context.keeps_snapshots || !context.session.has(Feature::snapshots)) co_return ok();
+  const Result<SnapshotTable> table = co_await read_snapshot_table(context.session, file);
+  if (failed_with(table, Code::damaged) || failed_with(table, Code::stale)) co_return ok();
+  CO_TRY(table);
+  auto has_a_name = [](const SnapshotRow& row) { return !row.name.empty(); };
+  if (std::ranges::none_of(table->snapshots, has_a_name)) co_return ok();
+  co_return fail(Code::not_permitted,
+                 "this file has snapshots; delete them first, with 'atsfs snapshot delete --all'");
+}
+
+Error no_such_snapshot(std::string_view name) {
+  return {Code::not_found, fmt::format("there is no snapshot '{}'", name)};
 }
 
 }  // namespace atsfs

@@ -8,9 +8,19 @@
 
 namespace atsfs {
 
+struct SnapshotOptions {
+  SnapshotIdentity identity;                   // 0 draws one for each file
+  std::function<std::string(FileId)> name_of;  // for messages
+};
+
 // Gives each file a snapshot of one instant, and holds up no request. If that fails for any of
 // them, it tries to remove the others'. A group is whole only if all of its `members` are listed.
-Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request);
+//
+// If the same request has made a whole group already, that stays. A part of one is replaced.
+Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request,
+                            SnapshotOptions options = {});
+// Removes the snapshot if that request has made it.
+Task<Status> undo_snapshot(Content& file, std::string name, RequestId request);
 
 // A clonable snapshot only loses its name, and becomes `closing`. No space comes back here: the
 // root's `collection_due` is set.
@@ -19,5 +29,11 @@ Task<Status> remove_snapshot(Content& file, std::string name);
 // Gives the file that snapshot's content and size, and keeps all snapshots. The file must have been
 // touched, and must have no other user.
 Task<Status> roll_back(Content& file, std::string name);
+
+// Needs no lease, and may be out of date as soon as it is given.
+Task<Result<SnapshotTable>> read_snapshot_table(HostSession& session, FileId file);
+// For deleting or replacing the file. A damaged one can always go.
+Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file);
+Error no_such_snapshot(std::string_view name);
 
 }  // namespace atsfs

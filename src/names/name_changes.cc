@@ -1,6 +1,7 @@
 #include "names/name_changes.h"
 
 #include "claim/claim.h"
+#include "map/snapshots.h"
 #include "names/attributes.h"
 
 namespace atsfs {
@@ -200,6 +201,8 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
                                           : fail(Code::is_directory, "a directory");
   }
   CO_TRY(co_await outwait_guests(named.id, caller));
+  // Before the lease too, since taking that costs a fenced guest its resume.
+  if (kind == FileKind::regular) CO_TRY(co_await check_loses_no_snapshot(context_, named.id));
   attempt.outgoing = std::make_unique<Handle>(images_.get(named.id));
   Status status =
       co_await attempt.outgoing->image().hold_for_removal(attempt.outgoing->user(), kind);
@@ -210,6 +213,8 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     if (!owner || owner->id != named.id) co_return false;
   }
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
+  if (status && attempt.outgoing->image().content()->root().has_table)
+    status = co_await check_loses_no_snapshot(context_, named.id);
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
   co_return true;

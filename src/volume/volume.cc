@@ -17,6 +17,7 @@
 #include "volume/drain_verdict.h"
 #include "volume/grow.h"
 #include "volume/replay.h"
+#include "volume/snapshots.h"
 #include "volume/sweeper.h"
 
 namespace atsfs {
@@ -46,6 +47,7 @@ struct Volume::Parts {
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.inherited_files) {
     context.records_times = options.records_times;
+    context.keeps_snapshots = options.keeps_snapshots;
     uses_the_settings_note = options.uses_the_settings_note;
     context.check_name =
         std::bind_front(check_keeps_its_name, std::ref(session), std::ref(directories));
@@ -72,6 +74,7 @@ struct Volume::Parts {
   Locks locks{context, images};
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
+  Snapshots snapshots{context, images, directories};
   Adoption adoption;
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
@@ -164,6 +167,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   parts.locks.start();
   parts.attributes.start();
   parts.checkpointer.start();
+  parts.snapshots.start();
   if (options.save_outline) options.save_outline(parts.outline());
   parts.session.background().spawn(parts.watch_superblock(options.save_outline));
   co_return volume;
@@ -356,6 +360,8 @@ Task<Status> Volume::rename(FileId from_directory, std::string from_name, FileId
   return parts_->directories.rename(from_directory, std::move(from_name), to_directory,
                                     std::move(to_name), mode, note, std::move(caller));
 }
+
+Snapshots& Volume::snapshots() { return parts_->snapshots; }
 
 std::shared_ptr<FileLocks> Volume::locks(const Handle& file, std::shared_ptr<ByteLocks> table) {
   return parts_->locks.of(file.id(), std::move(table));

@@ -26,6 +26,7 @@ namespace atsfs {
 class LastingMemory;
 struct CommitNote;
 class FileLocks;
+class Snapshots;
 
 struct MountOptions {
   std::string host_name;  // at most 63 bytes
@@ -42,6 +43,8 @@ struct MountOptions {
   bool records_times = false;
   bool fills_its_journal = false;  // unless it is to zero nothing ahead: see redo/ring_filler.h
   bool uses_the_settings_note = false;  // see claim/settings_note.h; only a simulation does not
+  // A file that has snapshots is neither deleted nor replaced. Only a simulation allows that.
+  bool keeps_snapshots = false;
   // Only a test plays another version.
   std::string version = version_of_this_program();
   Features known_features = Features::of_this_program();
@@ -154,6 +157,8 @@ class Volume {
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
                       std::string to_name, RenameMode mode, CommitNote* note = nullptr,
                       Caller caller = {});
+
+  Snapshots& snapshots();  // see volume/snapshots.h
 
   // The locks of an open file. `table` is this host's, the same for as long as anybody keeps it.
   std::shared_ptr<FileLocks> locks(const Handle& file, std::shared_ptr<ByteLocks> table);

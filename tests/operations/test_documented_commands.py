@@ -39,7 +39,12 @@ def unknown_words(line):
     command, *arguments = re.split(r"[|#;&`]", line)[0].split()
     if f"\n  {command} " not in help_of():
         return [command]
-    known = re.findall(r"^  (?:-.,)?(--[a-z-]+)", help_of() + help_of(command), re.MULTILINE)
+    helps = help_of() + help_of(command)
+    if "Subcommands:" in help_of(command) and arguments:
+        if f"\n  {arguments[0]} " not in help_of(command):
+            return arguments[:1]
+        helps += help_of(command, arguments[0])
+    known = re.findall(r"^  (?:-.,)?(--[a-z-]+)", helps, re.MULTILINE)
     used = re.findall(r"(?<!\S)--[a-z-]+", " ".join(arguments))
     return [word for word in used if word not in known]
 

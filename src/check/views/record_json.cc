@@ -39,7 +39,7 @@ struct Render {
   }
   static Json of(SnapshotState state) { return pick({"plain", "clonable", "closing"}, state); }
   static Json of(SnapshotRequest::Operation operation) {
-    return pick({"create", "remove", "make_clonable", "flatten"}, operation);
+    return pick({"create", "remove", "make_clonable", "flatten", "undo"}, operation);
   }
   static Json of(SnapshotRequest::State state) {
     return pick({"asked", "taken", "done", "failed"}, state);
@@ -229,8 +229,9 @@ struct Render {
     return {FIELD(file), FIELD(epoch), FIELD(snapshots), FIELD(branches)};
   }
   static Json of(const SnapshotRequest& record) {
-    return {FIELD(id),    FIELD(asker), FIELD(operation), FIELD(state),
-            FIELD(cause), FIELD(name),  FIELD(files),     FIELD(message)};
+    return {FIELD(id),     FIELD(asker),  FIELD(operation), FIELD(state),
+            FIELD(cause),  FIELD(name),   FIELD(files),     FIELD(message),
+            FIELD(holder), FIELD(tenure), FIELD(identity)};
   }
 #undef FIELD
 };

@@ -42,6 +42,7 @@ struct Options {
   MountOptions mount{.reserve_bytes = std::nullopt,
                      .records_times = true,
                      .fills_its_journal = true,
+                     .keeps_snapshots = true,
                      .version = version_and_commit()};
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
   size_t sessions = default_sessions;

@@ -215,7 +215,8 @@ SCENARIO(a_host_that_lacks_snapshots_refuses_a_volume_that_has_them) {
   PlanesStage stage(seed, script_with_every_step());
   stage.must(stage.driver.play());
   stage.must(stage.life(1).unmount());
-  stage.cluster.machine(1).mount.known_features = Features::released();
+  stage.cluster.machine(1).mount.known_features =
+      Features::released() - Features::of(Feature::snapshots);
   require(failed_with(stage.cluster.mount(1), Code::unsupported), "format", "it has mounted");
   stage.end(0);
 }

@@ -1,0 +1,94 @@
+#include "cli/snapshot_calls.h"
+
+#include <sys/stat.h>
+
+#include <random>
+#include <thread>
+
+#include "machine/control.h"
+#include "machine/mount_table.h"
+
+namespace atsfs::cli {
+namespace {
+
+constexpr Duration wait_for_a_rejoin = 60s, gap_between_attempts = 100ms;
+
+Result<uint64_t> inode_at(const std::filesystem::path& path) {
+  struct stat status;
+  if (stat(path.c_str(), &status) != 0)
+    return fail_with_errno(Code::not_found, "{}", path.string());
+  return status.st_ino;
+}
+
+// The daemon knows a request that comes again by its id.
+Result<Json> call(const std::filesystem::path& path, Json request) {
+  std::random_device random;
+  request["request"] = std::uniform_int_distribution<uint64_t>(1)(random);
+  std::optional<std::chrono::steady_clock::time_point> deadline;
+  for (;; request["is_repeated"] = true) {
+    const Result<Json> answer = call_through_restarts(path, request);
+    const auto now = std::chrono::steady_clock::now();
+    if (!deadline) deadline = now + wait_for_a_rejoin;
+    if (!failed_with(answer, Code::fenced)) return answer;
+    if (now > *deadline) {
+      return fail(Code::fenced, "{}. The change may have been made; see 'atsfs snapshot list'",
+                  answer.error().message);
+    }
+    std::this_thread::sleep_for(gap_between_attempts);
+  }
+}
+
+Status call_about(const SnapshotPath& snapshot, const char* command) {
+  ASSIGN(const uint64_t inode, file_at(snapshot.image));
+  TRY(call(snapshot.image, {{"command", command}, {"inode", inode}, {"name", snapshot.name}}));
+  return ok();
+}
+
+}  // namespace
+
+Result<SnapshotPath> parse_snapshot_path(const std::string& text) {
+  const size_t at = text.rfind('@');
+  if (at == std::string::npos || at == 0 || text.find('/', at) != std::string::npos)
+    return fail(Code::invalid, "\"{}\" names no snapshot; write IMAGE@NAME", text);
+  SnapshotPath path{text.substr(0, at), text.substr(at + 1)};
+  TRY(check_snapshot_name(path.name));
+  return path;
+}
+
+Status create_snapshots(const std::vector<std::filesystem::path>& targets, const std::string& name,
+                        std::optional<SnapshotIdentity> identity) {
+  Json request{{"command", "snapshot-create"}, {"name", name}};
+  if (identity) request["identity"] = identity->value;
+  std::filesystem::path daemon;
+  for (const std::filesystem::path& target : targets) {
+    ASSIGN(const uint64_t inode, inode_at(target));
+    ASSIGN(const MountEntry mount, find_mount(target));
+    if (daemon.empty()) daemon = mount.control_socket();
+    if (daemon != mount.control_socket()) {
+      return fail(Code::invalid, "{} and {} are under two mounts, and cannot have one instant",
+                  targets.front().string(), target.string());
+    }
+    request["inodes"].push_back(inode);
+  }
+  TRY(call(targets.at(0), request));
+  return ok();
+}
+
+Status delete_snapshot(const SnapshotPath& snapshot) {
+  return call_about(snapshot, "snapshot-delete");
+}
+
+Result<uint64_t> delete_snapshots(const std::filesystem::path& target,
+                                  const std::optional<std::string>& name) {
+  ASSIGN(const uint64_t inode, inode_at(target));
+  Json request{{"command", "snapshot-delete-many"}, {"inodes", {inode}}, {"all", !name}};
+  if (name) request["name"] = *name;
+  ASSIGN(const Json answer, call(target, request));
+  return field<uint64_t>(answer, "deleted");
+}
+
+Status roll_back_to(const SnapshotPath& snapshot) {
+  return call_about(snapshot, "snapshot-rollback");
+}
+
+}  // namespace atsfs::cli

@@ -1,0 +1,29 @@
+// Asks this host's daemon to change snapshots. Each call goes on through its restarts and fences.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "layout/snapshot_table.h"
+
+namespace atsfs::cli {
+
+struct SnapshotPath {
+  std::filesystem::path image;
+  std::string name;
+};
+
+// IMAGE@NAME, cut at the last @.
+Result<SnapshotPath> parse_snapshot_path(const std::string& text);
+
+// One instant of them all. A directory stands for every file below it.
+Status create_snapshots(const std::vector<std::filesystem::path>& targets, const std::string& name,
+                        std::optional<SnapshotIdentity> identity = std::nullopt);
+Status delete_snapshot(const SnapshotPath& snapshot);
+// Of a file, or of every file below a directory; with no name, all. Returns how many.
+Result<uint64_t> delete_snapshots(const std::filesystem::path& target,
+                                  const std::optional<std::string>& name);
+Status roll_back_to(const SnapshotPath& snapshot);
+
+}  // namespace atsfs::cli

@@ -1,0 +1,170 @@
+#include "volume/snapshot_worker.h"
+
+#include "base/hooks.h"
+#include "map/headroom.h"
+#include "map/snapshots.h"
+
+namespace atsfs {
+namespace {
+
+// A tidier, here or elsewhere, may have some of the files for a brief turn.
+constexpr int rounds_for_leases = 8;
+constexpr Duration gap_between_rounds = 20ms;
+// The kernel tells us of a close after it has returned.
+constexpr Duration wait_for_a_close = 2s;
+// Short, since a guest may be frozen, and a migration would wait too.
+constexpr Duration wait_for_frees = 3s;
+
+// The writer leases of some files, all at once.
+class Turns {
+ public:
+  Turns(HostSession& session, Images& images, std::span<const Member> members) : session_(session) {
+    for (const Member& member : members) images_.push_back(images.get(member.file));
+  }
+
+  // end() must follow, also after a failure.
+  Task<Status> begin() {
+    Status status;
+    for (int round = 0; round < rounds_for_leases; ++round) {
+      if (round > 0) CO_TRY(co_await session_.sleep(gap_between_rounds));
+      status = co_await for_each(&take_lease);
+      if (status) status = take_passes();
+      if (!failed_with(status, Code::busy)) break;
+    }
+    co_return status;
+  }
+
+  // A release that fails is finished in the background.
+  Task<> end() {
+    passes_.clear();
+    (void)co_await for_each(&give_back);
+  }
+
+  const std::vector<Content*>& contents() const { return contents_; }
+
+ private:
+  static Task<Status> take_lease(Image& image) {
+    const Status taken = co_await image.lease_holder().take(Purpose::tidy, {});
+    if (failed_with(taken, Code::not_ready))
+      co_return fail(Code::busy, "{}", taken.error().message);
+    co_return taken;
+  }
+
+  static Task<Status> give_back(Image& image) { return image.lease_holder().end_tidying(); }
+
+  Task<Status> for_each(Task<Status> (*step)(Image&)) {
+    TaskGroup group(session_.runtime());
+    for (const std::shared_ptr<Image>& image : images_) {
+      co_await group.wait_until_fewer_than(members_at_once);
+      group.spawn(step(*image));
+    }
+    co_return co_await group.join();
+  }
+
+  // All or none, and with no wait: a release that waits for one may hold up the next one's lease.
+  Status take_passes() {
+    std::vector<Pass> passes;
+    for (const std::shared_ptr<Image>& image : images_) {
+      LeaseHolder& holder = image->lease_holder();
+      const bool is_held =
+          holder.state() == ImageState::writing || holder.state() == ImageState::tidying;
+      if (!is_held) return fail(Code::busy, "{}", lease_is_changing().message);
+      TRY(holder.usability());
+      TRY(holder.check_tenure(holder.content()->tenure()));
+      passes.push_back(holder.admit(&Admits::frees, Admission::Counts::as_a_change).value());
+    }
+    for (const Pass& pass : passes) contents_.push_back(&*pass);
+    if (guard("seal_holds_a_pass")) passes_ = std::move(passes);
+    return ok();
+  }
+
+  HostSession& session_;
+  std::vector<std::shared_ptr<Image>> images_;
+  std::vector<Pass> passes_;
+  std::vector<Content*> contents_;
+};
+
+Task<Status> change_tables(ImageContext& context, const SnapshotRequest& request,
+                           std::span<const Member> members, std::vector<Content*> files) {
+  using enum SnapshotRequest::Operation;
+  if (request.operation == remove) co_return co_await remove_snapshot(*files[0], request.name);
+  if (request.operation == undo)
+    co_return co_await undo_snapshot(*files[0], request.name, request.id);
+  if (request.operation != create) co_return fail(Code::unsupported, "this atsfs has no clones");
+
+  const size_t new_tables =
+      std::ranges::count_if(files, [](Content* file) { return !file->root().has_index(); });
+  CO_TRY(co_await wait_for_headroom(context, 2 * new_tables, wait_for_frees));
+  auto name_of = [members](FileId file) {
+    return std::ranges::find(members, file, &Member::file)->name;
+  };
+  co_return co_await take_snapshots(std::move(files), request.name, request.id,
+                                    {request.identity, name_of});
+}
+
+// With no lease, a guest may be booting or arriving, and a program may remember what it has read.
+bool is_using(const User& user) {
+  return user.needs_writer() || user.access != Access::none || user.token.needs_lease() ||
+         user.token.is_open_for_writing || user.token.is_guests;
+}
+
+Status check_is_unused(Image& image, const User& except) {
+  for (const User& user : image.users()) {
+    if (&user == &except || !is_using(user) || !guard("rollback_is_alone")) continue;
+    const int32_t process = user.token.process.id;
+    return fail(Code::busy, "{} on this host is using this file",
+                process ? fmt::format("process {}", process) : "a program");
+  }
+  return ok();
+}
+
+}  // namespace
+
+Task<Status> SnapshotWorker::perform(const SnapshotRequest& request,
+                                     std::span<const Member> members) {
+  HostSession& session = context_.session;
+  CO_TRY(co_await session.confirmed());
+  const HostSession::Moment asked = session.moment();
+  Turns turns(session, images_, members);
+  Status status = co_await turns.begin();
+  if (status) status = co_await change_tables(context_, request, members, turns.contents());
+  co_await turns.end();
+  CO_TRY(co_await session.vouch_for(asked));
+  co_return status;
+}
+
+Task<Status> SnapshotWorker::outwait_users(Image& image, const User& except) {
+  for (const Duration deadline = context_.deadline(wait_for_a_close);;) {
+    const Status unused = check_is_unused(image, except);
+    if (unused || context_.has_passed(deadline)) co_return unused;
+    CO_TRY(co_await context_.session.sleep(gap_between_rounds));
+  }
+}
+
+Task<Status> SnapshotWorker::roll_back(FileId file, std::string name) {
+  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await images_.open(file));
+  const Status status = co_await roll_back_through(*handle, name);
+  const Status closed = co_await handle->close();
+  co_return status ? closed : status;
+}
+
+Task<Status> SnapshotWorker::roll_back_through(Handle& handle, const std::string& name) {
+  Image& image = handle.image();
+  // Even the lease costs a fenced guest its resume, so a wrong name must fail before that.
+  CO_ASSIGN(const SnapshotTable table, co_await read_snapshot_table(context_.session, image.id()));
+  if (!table.find(name)) co_return fail(no_such_snapshot(name));
+  CO_TRY(co_await outwait_users(image, handle.user()));
+  CO_TRY(co_await handle.set_access(Access::exclusive));
+  CO_TRY(check_is_unused(image, handle.user()));
+  const auto spares = guard("rollback_voids_tickets") ? std::nullopt : std::optional(UINT64_MAX);
+  CO_TRY(co_await image.begin_change(handle.user(), spares));
+
+  // Whoever on this host wants the lease from here on waits for this step.
+  CO_ASSIGN(const Semaphore::Permit step, co_await image.lease_holder().begin_writers_step());
+  CO_TRY(check_is_unused(image, handle.user()));
+  const std::optional<Pass> pass =
+      image.lease_holder().admit(&Admits::changes, Admission::Counts::as_a_change);
+  co_return co_await atsfs::roll_back(*pass.value(), name);
+}
+
+}  // namespace atsfs

@@ -1,0 +1,28 @@
+// Does the work of a command for snapshots on this host, under the leases that it needs.
+//
+// A file that this host is writing stays as it is held. Any other is taken for a background turn,
+// as by the tidier. A Pass of each is held throughout, so a migration waits for the table's write.
+#pragma once
+
+#include "layout/snapshot_request.h"
+#include "volume/snapshot_group.h"
+
+namespace atsfs {
+
+class SnapshotWorker {
+ public:
+  SnapshotWorker(ImageContext& context, Images& images) : context_(context), images_(images) {}
+
+  // Code::busy means only this: some lease was not to be had, and nothing has been done.
+  Task<Status> perform(const SnapshotRequest& request, std::span<const Member> members);
+  Task<Status> roll_back(FileId file, std::string name);
+
+ private:
+  Task<Status> roll_back_through(Handle& handle, const std::string& name);
+  Task<Status> outwait_users(Image& image, const User& except);
+
+  ImageContext& context_;
+  Images& images_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,219 @@
+#include "volume/snapshots.h"
+
+#include "base/hooks.h"
+#include "map/snapshots.h"
+#include "volume/snapshot_mail.h"
+
+namespace atsfs {
+namespace {
+
+using Operation = SnapshotRequest::Operation;
+using Reply = SnapshotMail::Reply;
+
+// A migration moves a guest's disks one after the other.
+constexpr Duration wait_for_one_holder = 2s;
+
+static_assert(Snapshots::max_targets < max_files_per_request);
+
+Status check_targets(const std::vector<FileId>& targets) {
+  if (!targets.empty() && targets.size() <= Snapshots::max_targets) return ok();
+  return fail(Code::invalid, "name 1 to {} images; for more, name their directory with -r",
+              Snapshots::max_targets);
+}
+
+// Other failures come before the first write.
+bool may_have_written(const Error& error) {
+  return error.code == Code::io || error.code == Code::no_space || error.code == Code::not_ready ||
+         error.code == Code::damaged;
+}
+
+}  // namespace
+
+struct Snapshots::Parts {
+  ImageContext& context;
+  Images& images;
+  Directories& directories;
+  HostSession& session = context.session;
+  Registry& registry = context.registry;
+  SnapshotWorker worker{context, images};
+  SnapshotMail mail{context, images, directories, worker};
+
+  Task<Result<SnapshotRequest>> new_request(Operation operation, std::vector<FileId> targets,
+                                            std::string name, SnapshotCall call);
+  // One member for each host that is writing some.
+  Task<Result<std::vector<Member>>> find_holders(const std::vector<Member>& members);
+  Task<Reply> try_once(SnapshotRequest request, Duration began, bool& is_final);
+  Task<Reply> deliver(SnapshotRequest request);
+  Task<Status> undo(SnapshotRequest request);
+  Task<Status> undo_in(SnapshotRequest request);
+  Task<Status> remove_from(Member member, std::optional<std::string> name, size_t& removed);
+  Task<Status> remove(FileId file, std::string name, SnapshotCall call);
+};
+
+Task<Result<SnapshotRequest>> Snapshots::Parts::new_request(Operation operation,
+                                                            std::vector<FileId> targets,
+                                                            std::string name, SnapshotCall call) {
+  CO_TRY(check_targets(targets));
+  CO_TRY(check_snapshot_name(name));
+  if (!session.has(Feature::snapshots)) CO_TRY(co_await session.reread_superblock());
+  if (!session.has(Feature::snapshots))
+    co_return fail(Code::unsupported, "this volume has no snapshots; run 'atsfs upgrade'");
+  if (call.request == RequestId{}) call.request = {session.runtime().random() | 1};
+  co_return SnapshotRequest{.id = call.request,
+                            .operation = operation,
+                            .name = std::move(name),
+                            .files = std::move(targets),
+                            .identity = call.identity.value_or(SnapshotIdentity{})};
+}
+
+Task<Result<std::vector<Member>>> Snapshots::Parts::find_holders(
+    const std::vector<Member>& members) {
+  std::vector<Member> holders;
+  std::set<Incarnation> asked;
+  for (const Member& member : members) {
+    const Incarnation writer = member.lease.writer;
+    if (writer != session.self() && asked.insert(writer).second)
+      CO_TRY(co_await registry.refresh(writer));
+    if (registry.has_ended(writer)) continue;
+    if (writer != session.self()) registry.need(writer);
+    const bool is_known = std::ranges::any_of(
+        holders, [&](const Member& other) { return other.lease.writer == writer; });
+    if (!member.lease.background && !is_known) holders.push_back(member);
+  }
+  co_return holders;
+}
+
+Task<Reply> Snapshots::Parts::try_once(SnapshotRequest request, Duration began, bool& is_final) {
+  const auto members = co_await find_members(session, directories, request.files);
+  if (!members) co_return {fail(members.error())};
+  if (members->empty()) co_return {fail(Code::not_found, "there are no files in that directory")};
+  if (members->size() > UINT16_MAX) co_return {fail(Code::too_large, "that is too many files")};
+  const auto holders = co_await find_holders(*members);
+  if (!holders) co_return {fail(holders.error())};
+
+  if (holders->size() > 1) {
+    const bool is_one_silent = std::ranges::any_of(*holders, [&](const Member& member) {
+      return member.lease.writer != session.self() &&
+             registry.has_missed_a_beat(member.lease.writer);
+    });
+    is_final = !is_one_silent && context.has_passed(began + wait_for_one_holder);
+    const Member &first = (*holders)[0], &second = (*holders)[1];
+    co_return {fail(Code::busy,
+                    "{} holds {} and {} holds {}, and two hosts cannot take one instant; take "
+                    "their snapshots apart",
+                    registry.name_of(first.lease.writer), first.name,
+                    registry.name_of(second.lease.writer), second.name)};
+  }
+  if (holders->empty() || holders->front().lease.writer == session.self())
+    co_return {co_await worker.perform(request, *members)};
+
+  const Member& mailbox = holders->front();
+  std::erase(request.files, mailbox.file);
+  request.files.insert(request.files.begin(), mailbox.file);
+  request.holder = mailbox.lease.writer;
+  request.tenure = mailbox.lease.tenure;
+  co_return co_await mail.ask(std::move(request), began + session.patience());
+}
+
+Task<Reply> Snapshots::Parts::deliver(SnapshotRequest request) {
+  const Duration began = context.deadline(0s);
+  Backoff backoff(session, 2ms, 100ms);
+  for (bool is_in_doubt = false, is_final = false;;) {
+    Reply reply = co_await try_once(request, began, is_final);
+    reply.is_in_doubt = is_in_doubt |= reply.is_in_doubt;
+    is_final |= context.has_passed(began + session.patience()) || context.is_hurried;
+    if (!failed_with(reply.status, Code::busy) || is_final) co_return reply;
+    reached("snapshot_command_was_repeated");
+    if (const Status paused = co_await backoff.pause(); !paused) co_return {paused, is_in_doubt};
+  }
+}
+
+// One file at a time, since several hosts may hold them by now.
+Task<Status> Snapshots::Parts::undo(SnapshotRequest request) {
+  CO_ASSIGN(const auto members, co_await find_members(session, directories, request.files));
+  request.operation = Operation::undo;
+  TaskGroup group(session.runtime());
+  for (const Member& member : members) {
+    co_await group.wait_until_fewer_than(members_at_once);
+    request.files = {member.file};
+    group.spawn(undo_in(request));
+  }
+  co_return co_await group.join();
+}
+
+Task<Status> Snapshots::Parts::undo_in(SnapshotRequest request) {
+  const Reply reply = co_await deliver(std::move(request));
+  co_return failed_with(reply.status, Code::stale) ? ok() : reply.status;
+}
+
+Task<Status> Snapshots::Parts::remove(FileId file, std::string name, SnapshotCall call) {
+  CO_ASSIGN(SnapshotRequest request,
+            co_await new_request(Operation::remove, {file}, std::move(name), call));
+  CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
+  if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
+  const Reply reply = co_await deliver(std::move(request));
+  const bool may_have_removed_it = reply.is_in_doubt || call.is_repeated;
+  co_return may_have_removed_it&& failed_with(reply.status, Code::not_found) ? ok() : reply.status;
+}
+
+Task<Status> Snapshots::Parts::remove_from(Member member, std::optional<std::string> name,
+                                           size_t& removed) {
+  CO_ASSIGN(const SnapshotTable table, co_await read_snapshot_table(session, member.file));
+  for (const SnapshotRow& row : table.snapshots) {
+    if (row.name.empty() || (name && row.name != *name)) continue;
+    const Status status = co_await remove(member.file, row.name, {.is_repeated = true});
+    if (!status) co_return fail(status.error().code, "{}: {}", member.name, status.error().message);
+    ++removed;
+  }
+  co_return ok();
+}
+
+Snapshots::Snapshots(ImageContext& context, Images& images, Directories& directories)
+    : parts_(new Parts{context, images, directories}) {}
+Snapshots::~Snapshots() = default;
+
+void Snapshots::start() { parts_->mail.start(); }
+ImageContext& Snapshots::context() const { return parts_->context; }
+
+Task<Status> Snapshots::create(std::vector<FileId> targets, std::string name, SnapshotCall call) {
+  CO_ASSIGN(const SnapshotRequest request,
+            co_await parts_->new_request(Operation::create, std::move(targets), name, call));
+  const Reply reply = co_await parts_->deliver(request);
+  if (reply.status) co_return ok();
+  const Error& error = reply.status.error();
+  const bool may_have_left_some = reply.is_in_doubt || call.is_repeated || may_have_written(error);
+  if (!may_have_left_some || error.code == Code::fenced || !guard("failed_group_is_undone"))
+    co_return reply.status;
+  if (!reply.may_be_running && co_await parts_->undo(request)) co_return reply.status;
+  co_return fail(parts_->session.is_fenced() ? Code::fenced : error.code,
+                 "{}. {}; if so, delete it", error.message, snapshot_may_be_left);
+}
+
+Task<Status> Snapshots::remove(FileId file, std::string name, SnapshotCall call) {
+  return parts_->remove(file, std::move(name), call);
+}
+
+Task<Result<size_t>> Snapshots::remove_from_all(std::vector<FileId> targets,
+                                                std::optional<std::string> name) {
+  if (name) CO_TRY(check_snapshot_name(*name));
+  CO_ASSIGN(const std::vector<Member> members,
+            co_await find_members(parts_->session, parts_->directories, std::move(targets)));
+  size_t removed = 0;
+  TaskGroup group(parts_->session.runtime());
+  for (const Member& member : members) {
+    co_await group.wait_until_fewer_than(members_at_once);
+    group.spawn(parts_->remove_from(member, name, removed));
+  }
+  CO_TRY(co_await group.join());
+  co_return removed;
+}
+
+Task<Status> Snapshots::roll_back(FileId file, std::string name) {
+  CO_TRY(check_snapshot_name(name));
+  const Status status = co_await parts_->worker.roll_back(file, std::move(name));
+  if (!failed_with(status, Code::busy)) co_return status;
+  co_return fail(Code::busy, "it cannot be rolled back while it is in use: {}",
+                 status.error().message);
+}
+
+}  // namespace atsfs

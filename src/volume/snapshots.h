@@ -1,0 +1,56 @@
+// Takes and removes snapshots from any host, and rolls back to them. Each call finds the host that
+// holds the files, and has the work done there: by a SnapshotWorker here, or through SnapshotMail.
+// Whenever that host changes, it asks again. That is safe because all work may be done twice.
+//
+// None of this counts as a change of the file, but for a rollback. So saved guests still resume.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/task.h"
+#include "layout/snapshot_table.h"
+
+namespace atsfs {
+
+class Directories;
+class Images;
+struct ImageContext;
+
+struct SnapshotCall {
+  std::optional<SnapshotIdentity> identity;  // for the copy of another volume's snapshot
+  // A call whose answer was lost is made again with the same `request`, and `is_repeated`.
+  RequestId request;  // 0 draws one
+  bool is_repeated = false;
+};
+
+// A create that fails leaves nothing, unless its host was fenced or its message says this.
+inline constexpr std::string_view snapshot_may_be_left = "The snapshot may exist on some files";
+
+// A target is a file, or a directory, which stands for every file below it.
+class Snapshots {
+ public:
+  static constexpr size_t max_targets = 32;
+
+  Snapshots(ImageContext& context, Images& images, Directories& directories);
+  ~Snapshots();
+  void start();
+  ImageContext& context() const;
+
+  // One instant of all the files (P11), or none. Code::busy if two hosts hold some of them.
+  Task<Status> create(std::vector<FileId> targets, std::string name, SnapshotCall call = {});
+  Task<Status> remove(FileId file, std::string name, SnapshotCall call = {});
+  // From every file that has it; with no name, all their snapshots. Returns how many there were.
+  Task<Result<size_t>> remove_from_all(std::vector<FileId> targets,
+                                       std::optional<std::string> name);
+  // Code::busy while the file is in use on any host. It voids every ticket and old handle.
+  Task<Status> roll_back(FileId file, std::string name);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace atsfs
