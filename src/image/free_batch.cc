@@ -11,12 +11,13 @@ void note_wanted(TidyQueue::Job& job, RegionIndex region) {
 }
 
 FreeBatch::FreeBatch(ImageContext& context, Freeing& freeing, TidyTurn& turn, TidyQueue::Job& job,
-                     std::vector<Discarded> blocks)
+                     std::vector<Discarded> blocks, Free free)
     : context_(context),
       freeing_(freeing),
       turn_(turn),
       job_(job),
       blocks_(std::move(blocks)),
+      free_(std::move(free)),
       is_visited_(blocks_.size()),
       unvisited_(blocks_.size()),
       visitors_(context.session.runtime()) {
@@ -112,7 +113,7 @@ Task<> FreeBatch::free_blocks(std::span<const Discarded> blocks, HeldRegion& reg
   for (const Discarded& discarded : blocks) {
     auto pass = turn_.step();
     if (!pass) break;
-    const Status freed = co_await (*pass)->discards().free(discarded, region);
+    const Status freed = co_await free_(**pass, discarded, region);
     if (freed) continue;
     status_ = freed;
     break;

@@ -11,6 +11,12 @@
 
 namespace atsfs {
 
+// Others may be waiting for a brief turn to end, so its batch is small, and a gap follows it.
+inline constexpr size_t brief_batch_blocks = 2048;
+inline constexpr Duration brief_turn = 100ms;
+// Other batches are large, so that each visit to a region frees more.
+inline constexpr size_t batch_blocks = 32 * 1024;
+
 class FreeBatch;
 
 // What all freeing on a host shares.
@@ -23,8 +29,11 @@ struct Freeing {
 
 class FreeBatch {
  public:
+  // Takes one block from the file, under a Pass, unless that has changed its mind.
+  using Free = std::function<Task<Status>(Content&, Discarded, HeldRegion&)>;
+
   FreeBatch(ImageContext& context, Freeing& freeing, TidyTurn& turn, TidyQueue::Job& job,
-            std::vector<Discarded> blocks);
+            std::vector<Discarded> blocks, Free free);
   FreeBatch(const FreeBatch&) = delete;
 
   // Call one of these, once. Both end early with the turn, and skip regions that a peer owns.
@@ -56,6 +65,7 @@ class FreeBatch {
   TidyTurn& turn_;
   TidyQueue::Job& job_;
   std::vector<Discarded> blocks_;  // in the order of the LUN
+  const Free free_;
   std::vector<bool> is_visited_;
   size_t unvisited_, next_ = 0;
   std::optional<Pass> awaited_;

@@ -1,21 +1,29 @@
 #include "image/freeing.h"
 
 #include "base/hooks.h"
+#include "image/collector.h"
 
 namespace atsfs {
 namespace {
 
-// Others may be waiting for a brief turn to end, so its batch is small, and a gap follows it.
-constexpr size_t brief_batch_blocks = 2048;
-constexpr Duration brief_turn = 100ms;
-// Other batches are large, so that each visit to a region frees more.
-constexpr size_t batch_blocks = 32 * 1024;
 // One release is a migration, and must not wait. A run of them is a program that keeps opening
 // and closing the file.
 constexpr uint32_t turns_that_give_way = 3;
 
-uint64_t blocks_to_free(const RootPage& root, bool is_deleted) {
-  return uint64_t(root.discarded_blocks) + (is_deleted ? root.live_blocks : 0);
+uint64_t blocks_to_free(const RootPage& root, bool is_deleted, const TidyQueue::Job& job) {
+  return root.discarded_blocks + (is_deleted ? root.live_blocks : job.garbage_blocks);
+}
+
+Task<Status> free_discarded(Content& content, Discarded discarded, HeldRegion& region) {
+  return content.discards().free(discarded, region);
+}
+
+// A turn would only make the readers' host wait, and every view start again.
+bool awaits_readers(ImageContext& context, const FileRecords& records, const RootPage& root) {
+  return records.is_linked() && !has_blocks_to_discard_or_free(root) &&
+         context.registry.has_ended(records.lease.writer) &&
+         find_other_reader(records.lease, context.registry, context.session.self()) &&
+         guard("no_drop_under_a_reader_lease");
 }
 
 // What is done in one turn.
@@ -27,6 +35,7 @@ struct Turn {
   FreeingPace::Step step;  // for all but the visits of a large batch
 
   Task<Result<Tidied>> tidy(TidyTurn::Kind kind);
+  Task<Result<Tidied>> collect_garbage(CollectorsTurn kind, Tidied of_discards);
   Task<Result<std::vector<Discarded>>> hide_batch(size_t limit, TidyTurn::Release release);
   Task<Status> free_briefly(TidyTurn::Release release);
   Task<Status> free_large_batch();
@@ -37,6 +46,8 @@ struct Turn {
 Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
   const std::shared_ptr<Content> content = image.content();
   const bool orphan = kind == TidyTurn::Kind::orphan;
+  if (orphan || !content->root().collection_due) job.garbage_blocks = 0;
+  if (orphan || content->root().discarded_blocks > 0) job.promises_space_until.reset();
   {
     CO_ASSIGN(Pass pass, tidy_turn.step());
     const Status cleared = co_await (orphan ? pass->discard_everything() : pass->scrub());
@@ -56,14 +67,33 @@ Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
   } else {
     while (job.cursor < logical_end) CO_TRY(co_await free_large_batch());
   }
-  job.pending_blocks = content->root().discarded_blocks;
+  job.pending_blocks = blocks_to_free(content->root(), false, job);
   if (job.cursor < logical_end) co_return Tidied::more;
 
   job.cursor = {};
   Result<Tidied> outcome = job.ran_out_of_time ? Tidied::more : Tidied::blocked;
-  if (job.pending_blocks == 0) outcome = orphan ? co_await remove_orphan() : Tidied::done;
+  if (content->root().discarded_blocks == 0) {
+    outcome = orphan ? co_await remove_orphan() : Tidied::done;
+  }
+  if (!orphan && content->root().collection_due && guard("garbage_is_collected")) {
+    const CollectorsTurn collectors{
+        insists || kind == TidyTurn::Kind::background,
+        insists ? TidyTurn::Release::waits : TidyTurn::Release::goes_first};
+    outcome = co_await collect_garbage(collectors, *outcome);
+  }
   job.wanted = job.wanted_in_pass;
   co_return outcome;
+}
+
+Task<Result<Tidied>> Turn::collect_garbage(CollectorsTurn kind, Tidied of_discards) {
+  ImageContext& context = image.context();
+  const bool has_discards = of_discards != Tidied::done;
+  if (!job.promises_space_until) promise_space(context, job);
+  const Result<Tidied> outcome =
+      co_await collect(image, tidy_turn, freeing, job, std::move(step), kind);
+  if (has_discards) job.promises_space_until.reset();
+  count_pending_blocks(image, job);
+  co_return has_discards&& outcome&& outcome != Tidied::more ? of_discards : outcome;
 }
 
 Task<Result<std::vector<Discarded>>> Turn::hide_batch(size_t limit, TidyTurn::Release release) {
@@ -95,7 +125,7 @@ Task<Status> Turn::free_briefly(TidyTurn::Release release) {
     awaited.emplace(std::move(pass));
   }
   CO_ASSIGN(auto blocks, co_await hide_batch(brief_batch_blocks, release));
-  FreeBatch batch(image.context(), freeing, tidy_turn, job, std::move(blocks));
+  FreeBatch batch(image.context(), freeing, tidy_turn, job, std::move(blocks), free_discarded);
   const Status status = co_await batch.free_for(brief_turn, std::move(awaited));
   job.ran_out_of_time |= !batch.is_complete();
   co_return status;
@@ -104,7 +134,7 @@ Task<Status> Turn::free_briefly(TidyTurn::Release release) {
 Task<Status> Turn::free_large_batch() {
   CO_ASSIGN(auto blocks, co_await hide_batch(batch_blocks, TidyTurn::Release::goes_first));
   if (blocks.empty()) co_return ok();
-  FreeBatch batch(image.context(), freeing, tidy_turn, job, std::move(blocks));
+  FreeBatch batch(image.context(), freeing, tidy_turn, job, std::move(blocks), free_discarded);
   CO_TRY(co_await batch.free_all(std::move(step)));
   CO_ASSIGN(step, co_await freeing.pace.begin_step());
   co_return ok();
@@ -175,7 +205,7 @@ void count_pending_blocks(Image& image, TidyQueue::Job& job) {
   const ImageState state = image.lease_holder().state();
   if (state != ImageState::writing && state != ImageState::tidying) return;
   const bool is_deleted = image.lease_holder().condition() == Condition::deleted;
-  job.pending_blocks = blocks_to_free(image.content()->root(), is_deleted);
+  job.pending_blocks = blocks_to_free(image.content()->root(), is_deleted, job);
 }
 
 Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
@@ -194,7 +224,11 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
                      guard("sweep_starts_successors_time");
     if (records.is_linked() && !needs_tidying(root.page) && !awaits_release) co_return Tidied::done;
     const bool is_a_peers = !image->context().registry.has_ended(records.lease.writer);
-    job.pending_blocks = is_a_peers ? 0 : blocks_to_free(root.page, !records.is_linked());
+    job.pending_blocks = is_a_peers ? 0 : blocks_to_free(root.page, !records.is_linked(), job);
+    if (!awaits_release && awaits_readers(image->context(), records, root.page)) {
+      reached("collection_awaits_readers");
+      co_return Tidied::later;
+    }
   }
   auto is_in_the_wrong_line = [&] {
     count_pending_blocks(*image, job);

@@ -87,7 +87,7 @@ Task<Result<std::unique_ptr<Handle>>> Images::create() {
     CO_TRY(co_await session.sleep(session.beat_interval() / 8));
     CO_TRY(co_await context_.registry.refresh());
     more_to_come =
-        !context_.tidy_queue.is_idle() || may_space_return(context_.registry, session.self());
+        context_.tidy_queue.promises_space() || may_space_return(context_.registry, session.self());
   }
 }
 

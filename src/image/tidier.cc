@@ -6,6 +6,7 @@ namespace atsfs {
 namespace {
 
 constexpr Duration gap_between_turns = 100ms;
+constexpr uint32_t beats_of_longest_rest = 16;
 
 }  // namespace
 
@@ -20,7 +21,7 @@ void Tidier::start() { session_.background().spawn(run()); }
 
 Task<Status> Tidier::finish(Duration limit) {
   const Duration deadline = context_.deadline(limit);
-  while (!queue_.jobs().empty() && !context_.has_passed(deadline)) {
+  while (queue_.has_a_promising_job() && !context_.has_passed(deadline)) {
     CO_TRY(co_await session_.sleep(10ms));
   }
   update_bulletin();
@@ -63,7 +64,7 @@ void Tidier::update_bulletin() {
   const bool was_content = bulletin.wanted.empty();
   bulletin.wanted.assign(wanted.begin(), wanted.end());
   bulletin.wanted.resize(std::min(wanted.size(), regions_wanted_at_once));
-  bulletin.tidying = !queue_.is_idle();
+  bulletin.tidying = queue_.promises_space();
   if (was_content && !wanted.empty()) context_.heartbeat.announce_soon();
 }
 
@@ -72,7 +73,7 @@ Task<> Tidier::work(FileId file, Job& job) {
   job.runs_as_large = job.is_large();
   --places(job.runs_as_large);
   job.running = true;
-  job.asked_at.reset();
+  if (std::exchange(job.asked_at, std::nullopt)) job.promises_space_until.reset();
   co_await session_.runtime().yield();
   const uint64_t additions = job.additions;
   Result<Tidied> outcome = co_await tidy_once(images_.get(file), freeing_, job);
@@ -80,6 +81,7 @@ Task<> Tidier::work(FileId file, Job& job) {
   ++places(job.runs_as_large);
   if (!outcome) spdlog::debug("cannot tidy file {} now: {}", file.index, outcome.error().message);
 
+  if (job.promises_space_until != 0s) job.beats_of_rest = 0;
   const bool may_pass = failed_with(outcome, Code::busy) || failed_with(outcome, Code::damaged);
   if (may_pass && !std::exchange(job.retried, true)) {
     // A holder will do it, and our flag stays up until it has had time to raise its own. Damage
@@ -91,6 +93,11 @@ Task<> Tidier::work(FileId file, Job& job) {
       spdlog::error("cannot free blocks of file {}: {}", file.index, outcome.error().message);
     }
     if (job.additions == additions || !outcome) queue_.jobs().erase(file);
+  } else if (outcome == Tidied::later && job.additions == additions) {
+    job.promises_space_until = 0s;
+    job.wanted.clear();
+    job.beats_of_rest = std::clamp(2 * job.beats_of_rest, 1U, beats_of_longest_rest);
+    job.not_before = context_.deadline(job.beats_of_rest * session_.beat_interval());
   } else {
     Duration delay = outcome == Tidied::more ? gap_between_turns : session_.beat_interval() / 2;
     job.not_before = std::max(job.not_before, context_.deadline(delay));

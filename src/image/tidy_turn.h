@@ -21,6 +21,8 @@ class TidyTurn {
 
   Result<Pass> step(Release release = Release::goes_first);
   bool gives_way() const;
+  bool goes_on(Release release) { return step() && (release == Release::waits || !gives_way()); }
+  Task<Result<bool>> has_other_readers() { return lease_holder_.has_other_readers(); }
   Task<Status> raise_reuse_count() { return lease_holder_.raise_reuse_count(tenure_); }
   // For an orphan: goes on in a new tenure, and gives its index back.
   Task<Status> renew();

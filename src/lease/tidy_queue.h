@@ -1,8 +1,9 @@
-// The files that this host believes to have blocks to give back. While there are any, its
-// heartbeat says so, and no peer reports a full volume.
+// The files that this host believes to have blocks to give back. While any of them promises space,
+// its heartbeat says so, and no peer reports a full volume.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "base/hooks.h"
@@ -10,6 +11,8 @@
 #include "layout/pages.h"
 
 namespace atsfs {
+
+struct CollectorsNotes;
 
 class TidyQueue {
  public:
@@ -24,6 +27,12 @@ class TidyQueue {
     std::set<RegionIndex> wanted, wanted_in_pass;
     bool ran_out_of_time = false;  // a turn of this pass has left blocks for the next pass
     bool runs_as_large = false;    // it was large when its turn began
+
+    std::shared_ptr<CollectorsNotes> collectors_notes;  // see image/collector.h
+    uint64_t garbage_blocks = 0;                        // they are among the pending ones
+    // Set only while a collection is all that is left.
+    std::optional<Duration> promises_space_until;
+    uint32_t beats_of_rest = 0;
 
     // Large jobs take minutes, and wait in a line of their own.
     bool is_large() const { return pending_blocks > 256; }
@@ -60,6 +69,15 @@ class TidyQueue {
   }
 
   bool is_idle() const { return jobs_.empty() && sweeps_ == 0; }
+  bool has_a_promising_job() const {
+    return std::ranges::any_of(jobs_, [&](const auto& each) {
+      const Job& job = each.second;
+      return job.asked_at || !job.promises_space_until ||
+             heartbeat_.healthy_time() < *job.promises_space_until ||
+             !guard("stuck_collection_promises_nothing");
+    });
+  }
+  bool promises_space() const { return sweeps_ > 0 || has_a_promising_job(); }
   std::map<FileId, Job>& jobs() { return jobs_; }
   Signal& changed() { return changed_; }
 

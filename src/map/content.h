@@ -50,6 +50,7 @@ class Content {
   Shortcuts& shortcuts() { return shortcuts_; }
   // What a Shortcut holds in place of a lock for each request.
   std::optional<RangeLock::Ticket> try_share_everything() { return ranges_.try_share_everything(); }
+  Task<RangeLock::Ticket> share(uint64_t begin, uint64_t end) { return ranges_.shared(begin, end); }
   // Returns when every request so far has ended, on workers too. It holds up no later one.
   Task<> outwait_earlier_requests();
   // From any thread.
@@ -189,8 +190,11 @@ inline LogicalBlock block_at(uint64_t offset) { return {uint32_t(offset / block_
 inline LogicalBlock block_after(uint64_t end) { return {uint32_t(divide_up(end, block_bytes))}; }
 inline uint64_t offset_of(LogicalBlock logical) { return logical.value * block_bytes; }
 // It has discarded blocks, or a crash may have left blocks beyond its end.
-inline bool needs_tidying(const RootPage& root) {
+inline bool has_blocks_to_discard_or_free(const RootPage& root) {
   return root.discarded_blocks > 0 || (root.unclean && root.mapped_end > root.size_in_blocks());
+}
+inline bool needs_tidying(const RootPage& root) {
+  return has_blocks_to_discard_or_free(root) || root.collection_due;
 }
 Status check_range(uint64_t offset, uint64_t length);
 

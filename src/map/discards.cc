@@ -9,13 +9,13 @@ LogicalBlock page_start(LogicalBlock logical) {
   return is_direct(logical) ? LogicalBlock{} : first_logical(leaf_of(logical));
 }
 
+}  // namespace
+
 Status check_used(const HeldRegion& region, Block block) {
   if (region.is_used(block)) return ok();
   return fail(Code::damaged, "block {} is in a file, but free in its region; run 'atsfs check'",
               block);
 }
-
-}  // namespace
 
 Discards::Discards(ImageContext& context, JournalledMap& map, BlockIo& io)
     : context_(context), map_(map), io_(io), revived_(context.session.runtime()) {

@@ -17,6 +17,8 @@ struct Discarded {
   Plane plane;
 };
 
+Status check_used(const HeldRegion& region, Block block);
+
 class Discards {
  public:
   Discards(ImageContext& context, JournalledMap& map, BlockIo& io);

@@ -80,6 +80,10 @@ class JournalledMap : public BlockMap, public std::enable_shared_from_this<Journ
   // Loads the index, and writes the table again if its copies may differ. A tenure must do this
   // before its first change.
   Task<Status> settle_table();
+  // A host died between a cut and its seal.
+  bool has_a_nameless_epoch();
+  // Sets the root's flag, and tells the tidier.
+  void note_collection_due();
   // With the turn of epochs(): gives the file an empty table, if it has none. It waits for space.
   Task<Status> add_table();
   // Gives the file its two index blocks, if it lacks them. It waits for space.

@@ -81,9 +81,12 @@ Task<Status> JournalledMap::add_table() {
   if (root().has_table) co_return ok();
   CO_TRY(co_await add_index_blocks());
   CO_TRY(co_await epochs().write_first_table());
-  std::scoped_lock lock(mutex());
-  amend_root().has_table = true;
-  co_return ok();
+  {
+    std::scoped_lock lock(mutex());
+    amend_root().has_table = true;
+  }
+  // Or a crash after the first cut could leave versions that no collector knows of.
+  co_return co_await checkpoint({shared_from_this()}, Lane::metadata);
 }
 
 Task<Status> JournalledMap::settle_table() {
@@ -94,12 +97,17 @@ Task<Status> JournalledMap::settle_table() {
     if (!epochs().is_settled()) CO_TRY(co_await epochs().write(epochs().table()));
     CO_TRY(co_await load_index());
   }
-  // A host died between a cut and its seal, so an epoch has no name.
-  if (root().has_table && root().newest_epoch > epochs().table().epoch && !root().collection_due &&
-      !epochs().is_cut()) {
-    amend_root().collection_due = true;
-  }
+  if (has_a_nameless_epoch() && !root().collection_due) note_collection_due();
   co_return ok();
+}
+
+bool JournalledMap::has_a_nameless_epoch() {
+  return root().has_table && root().newest_epoch > epochs().table().epoch && !epochs().is_cut();
+}
+
+void JournalledMap::note_collection_due() {
+  amend_root().collection_due = true;
+  context_.tidy_queue.add(root().file);
 }
 
 Result<std::optional<Plane>> JournalledMap::make_room_for_a_version(LogicalBlock logical) {

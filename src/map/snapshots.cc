@@ -58,7 +58,7 @@ Task<Status> seal(Content& file, SnapshotRow row) {
   SnapshotTable next = epochs_of(file).table();
   next.snapshots.push_back(std::move(row));
   if (status) status = co_await epochs_of(file).write(std::move(next));
-  if (!status) file.map()->amend_root().collection_due = true;
+  if (!status) file.map()->note_collection_due();
   epochs_of(file).end_cut();
   co_return status;
 }
@@ -66,7 +66,7 @@ Task<Status> seal(Content& file, SnapshotRow row) {
 // With the file's turn.
 Task<Status> remove_row(Content& file, const std::string& name) {
   CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name));
-  file.map()->amend_root().collection_due = true;
+  file.map()->note_collection_due();
   CO_TRY(co_await file.publish());
   SnapshotTable next = epochs_of(file).table();
   const auto place = std::ranges::find(next.snapshots, row);
@@ -185,7 +185,7 @@ Task<Status> roll_back(Content& file, std::string name) {
   // table is written, and shrinks afterwards.
   if (row.size > file.size() && guard("rollback_grows_first"))
     CO_TRY(co_await file.truncate(row.size));
-  file.map()->amend_root().collection_due = true;
+  file.map()->note_collection_due();
   CO_TRY(co_await file.publish());
   const Status written = co_await epochs_of(file).write(std::move(next));
   if (!written) (void)co_await epochs_of(file).write(epochs_of(file).table());

@@ -86,13 +86,17 @@ Reservation VersionedIo::reserve(LogicalBlock logical, PageRun pages,
   return last_reservation_;
 }
 
+void VersionedIo::end_reservation(Reservation reservation) {
+  reserved_.erase(reservation);
+  reservation_ended_.notify_all();
+}
+
 Task<Status> VersionedIo::finish(Reservation reservation, Status written) {
   const auto [logical, pages, target] = reserved_.at(reservation);
   Status status = guard("failed_write_has_no_record") ? written : ok();
   if (status) status = co_await map_.prepare_step(logical, target.plane);
   if (status) map_.own(logical, target, pages);
-  reserved_.erase(reservation);
-  reservation_ended_.notify_all();
+  end_reservation(reservation);
   CO_TRY(written);
   if (status && guard("answer_follows_the_record")) status = co_await map_.written();
   co_return status;

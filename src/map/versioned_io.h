@@ -39,6 +39,7 @@ class VersionedIo {
   Reservation reserve(LogicalBlock logical, PageRun pages, std::optional<Version> target = {});
   // Returns when the record is written. If the data was not, it only ends the reservation.
   Task<Status> finish(Reservation reservation, Status written);
+  void end_reservation(Reservation reservation);
   bool is_reserved(LogicalBlock logical, PageRun pages) const;
   Task<Status> wait_for_a_reservation() { return context_.session.wait(reservation_ended_); }
 

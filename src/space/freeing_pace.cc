@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/hooks.h"
+#include "space/search.h"
 
 namespace atsfs {
 namespace {
@@ -25,22 +26,23 @@ FreeingPace::FreeingPace(HostSession& session, const Registry& registry, Heartbe
       first_in_line_(session.runtime()),
       step_ended_(session.runtime()) {}
 
+bool FreeingPace::is_famine() const {
+  return heartbeat_.bulletin().hungry || is_any_peer_hungry(registry_, session_.self());
+}
+
 // A fleet trims by the clock, so a host that has just begun assumes that all have.
 double FreeingPace::share() const {
   const bool has_just_begun =
       session_.runtime().now() - busy_since_ < beats_to_hear * session_.beat_interval();
-  bool is_famine = heartbeat_.bulletin().hungry;
   double hosts = 1;
   for (const Peer& peer : registry_.peers()) {
     if (!peer.is_live() || peer.slot == session_.self().slot || registry_.is_past_its_grace(peer)) {
       continue;
     }
-    const Bulletin& bulletin = peer.record.bulletin;
-    is_famine |= bulletin.hungry;
-    const double busyness = double(bulletin.pending_frees) / blocks_of_a_busy_host;
+    const double busyness = double(peer.record.bulletin.pending_frees) / blocks_of_a_busy_host;
     hosts += has_just_begun ? 1 : std::min(busyness, 1.0);
   }
-  return (is_famine ? steps_in_a_famine : steps_of_all_hosts) / hosts;
+  return (is_famine() ? steps_in_a_famine : steps_of_all_hosts) / hosts;
 }
 
 // A step may wait for a write that waits for space, so steps that stand still keep nobody out.

@@ -27,6 +27,7 @@ class FreeingPace {
   Task<Result<Step>> begin_step();
   // Null if that would wait.
   Step try_step();
+  bool is_famine() const;  // some host can find no space
 
  private:
   double share() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tests/simulation/garbage.h"
 #include "volume/attach.h"
 
 namespace atsfs::sim {
@@ -168,6 +169,11 @@ void CalmPhase::await_frees(Duration deadline, bool is_empty) {
     const check::BlockTotals& blocks = report.blocks;
     uint64_t used = blocks.data - blocks.free;
     bool is_counted = survivor().volume().space_usage().used_bytes == used * block_bytes;
+    const Garbage garbage = find_garbage(cluster_);
+    require(garbage.is_gone() || cluster_.world().elapsed() < deadline, "P5",
+            "deleted snapshots still hold {} blocks, and {} collections are due", garbage.blocks,
+            garbage.collections_due);
+    if (!garbage.is_gone()) continue;
     if (report.orphans == 0 && blocks.being_freed == 0 && blocks.changed_hands == 0 && is_counted) {
       return require(!is_empty || used == 0, "P5", "{} blocks are used by no file", used);
     }

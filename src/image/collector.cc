@@ -1,0 +1,341 @@
+#include "image/collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
+#include "layout/collection.h"
+#include "map/fill.h"
+
+namespace atsfs {
+namespace {
+
+// Equal bases have the same viewers, and have had no others in between that could leave garbage.
+struct Basis {
+  SnapshotTable table;
+  Epoch current;
+  bool is_cut = false;
+
+  bool operator==(const Basis&) const = default;
+};
+
+}  // namespace
+
+struct CollectorsNotes {
+  std::optional<Basis> surveyed;
+  bool is_surveying = false;
+  LogicalBlock survey_cursor, pass_cursor;
+  Backlog found;
+  // Of the pass.
+  bool has_changed_something = false;
+  std::set<RegionIndex> wanted;
+};
+
+namespace {
+
+constexpr int beats_of_a_long_turn = 4;
+constexpr size_t entries_between_yields = 256;
+
+struct Garbage {
+  LogicalBlock logical;
+  Version version;
+};
+
+class Collector {
+ public:
+  Collector(Image& image, TidyTurn& turn, Freeing& freeing, TidyQueue::Job& job,
+            FreeingPace::Step step, CollectorsTurn kind)
+      : context_(image.context()),
+        runtime_(context_.session.runtime()),
+        content_(image.content()),
+        map_(*content_->map()),
+        turn_(turn),
+        freeing_(freeing),
+        job_(job),
+        notes_(*job.collectors_notes),
+        kind_(kind),
+        step_(std::move(step)),
+        began_(runtime_.now()) {}
+
+  Task<Result<Tidied>> run();
+
+ private:
+  Basis basis() { return {map_.epochs().table(), map_.epochs().current(), map_.epochs().is_cut()}; }
+  const Viewers& viewers() { return map_.epochs().viewers(); }
+  bool goes_on() { return turn_.goes_on(kind_.release); }
+  bool has_time() const;
+  Task<Result<FreeingPace::Step>> next_step();
+  // The versions of the next MiB that has any in a wide plane. None at the end of the file, or
+  // when the time is up.
+  Task<Result<Versions>> walk(LogicalBlock& cursor);
+
+  void begin_survey();
+  Task<Status> survey();
+  Task<Result<Tidied>> conclude();
+
+  Task<Result<Tidied>> collect_a_batch();
+  Task<Status> fill_and_list();
+  Task<> fill(LogicalBlock logical, FreeingPace::Step step);
+  void list(LogicalBlock logical, const Versions& versions);
+  Task<Result<bool>> hide_listed();
+  Task<Result<bool>> drop_listed(std::optional<Pass> awaited);
+  Task<Status> drop(Garbage garbage, HeldRegion* region);
+
+  ImageContext& context_;
+  Runtime& runtime_;
+  const std::shared_ptr<Content> content_;
+  JournalledMap& map_;
+  TidyTurn& turn_;
+  Freeing& freeing_;
+  TidyQueue::Job& job_;
+  CollectorsNotes& notes_;
+  const CollectorsTurn kind_;
+  const FreeingPace::Step step_;  // a brief turn works within this one throughout
+  const Instant began_;
+  bool has_moved_ = false;  // every turn does something, however slow the array is
+  size_t since_yield_ = 0, dropped_ = 0;
+  std::vector<Garbage> zeros_;
+  std::map<Block, Garbage> blocks_;
+};
+
+// A hungry host's guests stand still, so then small batches are worth their cost.
+bool Collector::has_time() const {
+  const Duration beat = context_.session.beat_interval();
+  const bool is_hurried = !blocks_.empty() && freeing_.pace.is_famine();
+  const Duration long_turn = is_hurried ? beat / 4 : beats_of_a_long_turn * beat;
+  const bool is_full =
+      blocks_.size() + zeros_.size() >= (kind_.is_brief ? brief_batch_blocks : batch_blocks);
+  const bool is_late = runtime_.now() - began_ >= (kind_.is_brief ? brief_turn : long_turn);
+  return !has_moved_ || (!is_full && !is_late);
+}
+
+Task<Result<FreeingPace::Step>> Collector::next_step() {
+  if (kind_.is_brief) co_return freeing_.pace.try_step();
+  co_return co_await freeing_.pace.begin_step();
+}
+
+Task<Result<Versions>> Collector::walk(LogicalBlock& cursor) {
+  while ((cursor = map_.skip_absent_wide_leaves(cursor)) < logical_end && has_time()) {
+    if (since_yield_ >= entries_between_yields) {  // guests share this thread
+      since_yield_ = 0;
+      co_await runtime_.yield();
+    }
+    if (!map_.is_loaded(cursor)) {
+      CO_ASSIGN(const FreeingPace::Step step, co_await next_step());
+      if (goes_on()) CO_TRY(co_await map_.load(cursor, Lane::background));
+    }
+    if (!goes_on()) co_return fail(lease_is_changing());
+    Versions versions = map_.loaded_versions(cursor);
+    since_yield_ += 1 + map_.root().planes;
+    has_moved_ = true;
+    if (!versions.empty() && versions[0].plane != Plane{}) co_return versions;
+    ++cursor;
+  }
+  co_return Versions{};
+}
+
+Task<Result<Tidied>> Collector::run() {
+  {
+    CO_ASSIGN(const Pass pass, turn_.step());
+    CO_TRY(co_await map_.settle_table());
+  }
+  if (!notes_.is_surveying && notes_.surveyed != basis()) begin_survey();
+  if (notes_.is_surveying) {
+    CO_TRY(co_await survey());
+    if (notes_.is_surveying) co_return Tidied::more;
+    if (!notes_.found.has_work) co_return co_await conclude();
+    has_moved_ = false;
+  }
+  co_return co_await collect_a_batch();
+}
+
+void Collector::begin_survey() {
+  notes_.surveyed = basis();
+  notes_.is_surveying = true;
+  notes_.survey_cursor = {};
+  notes_.found = {};
+}
+
+Task<Status> Collector::survey() {
+  for (LogicalBlock& cursor = notes_.survey_cursor;; ++cursor) {
+    CO_ASSIGN(Versions versions, co_await walk(cursor));
+    if (versions.empty()) break;
+    notes_.found += backlog_of(std::move(versions), viewers());
+    job_.garbage_blocks = std::max(job_.garbage_blocks, notes_.found.blocks);
+  }
+  notes_.is_surveying = notes_.survey_cursor < logical_end;
+  if (!notes_.is_surveying) job_.garbage_blocks = notes_.found.blocks;
+  co_return ok();
+}
+
+// A deletion holds the table's turn from when it sets the flag until the table is written.
+Task<Result<Tidied>> Collector::conclude() {
+  Epochs& epochs = map_.epochs();
+  const std::optional<Basis> surveyed = std::exchange(notes_.surveyed, std::nullopt);
+  CO_ASSIGN(const Pass pass, turn_.step());
+  const auto tables_turn = co_await epochs.take_turn();
+  const bool is_outdated = surveyed != basis() && guard("collection_ends_under_one_table");
+  if (is_outdated || !epochs.is_settled()) co_return Tidied::more;
+
+  SnapshotTable next = epochs.table();
+  close_gaps(next);
+  if (next != epochs.table() || map_.has_a_nameless_epoch()) {
+    reached("collector_wrote_the_table");
+    // No reader may lay the new table over a version from a gap, be it in a leaf or in a journal.
+    CO_TRY(co_await pass->publish());
+    CO_TRY(co_await outdate_views(context_.session, map_.root().file));
+    CO_TRY(co_await epochs.write(std::move(next)));
+  }
+  map_.amend_root().collection_due = false;
+  co_return Tidied::done;
+}
+
+Task<Result<Tidied>> Collector::collect_a_batch() {
+  std::optional<Pass> awaited;
+  if (kind_.release == TidyTurn::Release::waits) {
+    CO_ASSIGN(Pass pass, turn_.step(kind_.release));
+    awaited.emplace(std::move(pass));
+  }
+  const LogicalBlock first = notes_.pass_cursor;
+  if (first == LogicalBlock{}) notes_.wanted.clear();
+  CO_TRY(co_await fill_and_list());
+  if (!blocks_.empty() || !zeros_.empty()) {
+    CO_ASSIGN(const bool is_hidden, co_await hide_listed());
+    if (!is_hidden) co_return Tidied::later;
+    CO_ASSIGN(const bool is_complete, co_await drop_listed(std::move(awaited)));
+    if (!is_complete && dropped_ > 0) notes_.pass_cursor = first;
+  }
+  notes_.wanted.insert(job_.wanted_in_pass.begin(), job_.wanted_in_pass.end());
+  job_.wanted_in_pass = notes_.wanted;
+  if (notes_.pass_cursor < logical_end) co_return Tidied::more;
+
+  notes_.pass_cursor = {};
+  const std::optional<Basis> surveyed = std::exchange(notes_.surveyed, std::nullopt);
+  if (std::exchange(notes_.has_changed_something, false)) co_return Tidied::more;
+  if (!notes_.wanted.empty()) co_return Tidied::blocked;
+  const auto tables_turn = co_await map_.epochs().take_turn();  // as in conclude()
+  co_return surveyed == basis() ? Tidied::later : Tidied::more;
+}
+
+Task<Status> Collector::fill_and_list() {
+  TaskGroup fills(runtime_);
+  Status status;
+  for (LogicalBlock& cursor = notes_.pass_cursor;; ++cursor) {
+    const Result<Versions> versions = co_await walk(cursor);
+    if (!versions) status = fail(versions.error());
+    if (!versions || versions->empty()) break;
+    if (!next_fill(*versions, viewers(), context_.pool.source() != nullptr)) {
+      list(cursor, *versions);
+      continue;
+    }
+    Result<FreeingPace::Step> step = co_await next_step();
+    if (!step) status = fail(step.error());
+    if (!step) break;
+    if (!*step) co_await fills.wait_until_fewer_than(std::max<size_t>(fills.running(), 1));
+    fills.spawn(fill(cursor, std::move(*step)));
+  }
+  (void)co_await fills.join();
+  co_return status;
+}
+
+// A fill that fails is left for the next pass, so that one bad sector keeps only its own MiB.
+Task<> Collector::fill(LogicalBlock logical, [[maybe_unused]] FreeingPace::Step step) {
+  const Result<Pass> pass = turn_.step();
+  if (!pass) co_return;
+  Result<bool> filled = true;
+  while (filled == true && goes_on()) {
+    filled = co_await fill_once(context_, **pass, logical, [this] { return goes_on(); });
+    notes_.has_changed_something |= filled == true;
+  }
+  if (!filled && !context_.session.is_fenced()) {
+    reached("fill_failed");
+    spdlog::warn("cannot merge the versions of MiB {} of file {} now: {}", logical,
+                 map_.root().file.index, filled.error().message);
+  }
+  if (const auto versions = map_.versions(the_core, logical); versions && map_.is_loaded(logical)) {
+    list(logical, *versions);
+  }
+}
+
+void Collector::list(LogicalBlock logical, const Versions& versions) {
+  for (const Version& version : garbage_among(versions, viewers())) {
+    if (version.entry.is_live()) {
+      blocks_[version.entry.block()] = {logical, version};
+    } else {
+      zeros_.push_back({logical, version});
+    }
+  }
+}
+
+// False if another host has a reader lease. One that takes it later loads the checkpoint.
+Task<Result<bool>> Collector::hide_listed() {
+  if (!goes_on()) co_return fail(lease_is_changing());
+  if (guard("garbage_is_published_before_its_drop")) {
+    CO_ASSIGN(const Pass pass, turn_.step());
+    CO_TRY(co_await pass->publish());
+  }
+  if (!goes_on()) co_return fail(lease_is_changing());
+  if (guard("drop_outdates_views")) CO_TRY(co_await turn_.raise_reuse_count());
+  CO_ASSIGN(const bool is_being_read, co_await turn_.has_other_readers());
+  if (is_being_read && guard("no_drop_under_a_reader_lease")) co_return false;
+  if (guard("drop_waits_for_older_requests")) co_await content_->outwait_earlier_requests();
+  co_return true;
+}
+
+// False if it has run out of time.
+Task<Result<bool>> Collector::drop_listed(std::optional<Pass> awaited) {
+  for (const Garbage& garbage : zeros_) {
+    CO_ASSIGN(const Pass pass, turn_.step());
+    CO_TRY(co_await drop(garbage, nullptr));
+    if (dropped_ % entries_between_yields == 0) co_await runtime_.yield();
+  }
+  if (blocks_.empty()) co_return true;
+  CO_ASSIGN(FreeingPace::Step step, co_await next_step());
+  std::vector<Discarded> places;
+  places.reserve(blocks_.size());
+  for (const auto& [block, garbage] : blocks_) {
+    places.push_back({garbage.logical, block, garbage.version.plane});
+  }
+  FreeBatch batch(context_, freeing_, turn_, job_, std::move(places),
+                  [this](Content&, Discarded place, HeldRegion& region) {
+                    return drop(blocks_.at(place.block), &region);
+                  });
+  auto freeing = kind_.is_brief ? batch.free_for(brief_turn, std::move(awaited))
+                                : batch.free_all(std::move(step));
+  CO_TRY(co_await freeing);
+  co_return batch.is_complete();
+}
+
+Task<Status> Collector::drop(Garbage garbage, HeldRegion* region) {
+  const auto& [logical, version] = garbage;
+  CO_TRY(co_await map_.prepare_step(logical));
+  // Only a version with no pages can have come alive and yet be unchanged.
+  const bool is_being_written =
+      version.mask.is_empty() && content_->versioned().is_reserved(logical, PageRun::whole());
+  if (is_being_written) co_return ok();
+  if (region) CO_TRY(check_used(*region, version.entry.block()));
+  if (!map_.drop(logical, version, region)) co_return ok();
+  reached("version_dropped");
+  ++dropped_;
+  notes_.has_changed_something = true;
+  if (!region) co_return ok();
+  ++context_.blocks_freed;
+  job_.garbage_blocks -= job_.garbage_blocks > 0;
+  promise_space(context_, job_);
+  co_return ok();
+}
+
+}  // namespace
+
+void promise_space(ImageContext& context, TidyQueue::Job& job) {
+  job.promises_space_until = context.deadline(context.session.patience() / 2);
+}
+
+Task<Result<Tidied>> collect(Image& image, TidyTurn& turn, Freeing& freeing, TidyQueue::Job& job,
+                             FreeingPace::Step step, CollectorsTurn kind) {
+  if (!job.collectors_notes) job.collectors_notes = std::make_shared<CollectorsNotes>();
+  if (!kind.is_brief) step.reset();
+  Collector collector(image, turn, freeing, job, std::move(step), kind);
+  co_return co_await collector.run();
+}
+
+}  // namespace atsfs

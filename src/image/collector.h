@@ -1,0 +1,30 @@
+// Gives back the space of deleted snapshots, and of what a rollback has left behind. It is a part
+// of the tidier, and saves nothing: whatever a crash interrupts is found again.
+//
+// A *survey* walks the wide leaves and counts the garbage. If it finds any, a *pass* walks them in
+// batches, and a new survey follows. The collection is over when a survey finds nothing, under one
+// table from its beginning to its end.
+//
+// A batch is: fill, list the garbage, checkpoint, raise reuse_count, outwait this host's older
+// requests, drop. That order keeps P6 and P11 for readers whose leaves are of any age, as
+// spec/snapshot_collect.pml shows. Nothing is dropped while another host has a reader lease.
+#pragma once
+
+#include "image/freeing.h"
+
+namespace atsfs {
+
+struct CollectorsTurn {
+  bool is_brief = false;  // others may be waiting for it to end
+  TidyTurn::Release release = TidyTurn::Release::goes_first;
+};
+
+// For less time than a write waits for space, unless a block comes back meanwhile. So a collection
+// that is slow or stuck ends in ENOSPC, at which QEMU pauses, and not in EAGAIN.
+void promise_space(ImageContext& context, TidyQueue::Job& job);
+
+// One turn at a file whose root says `collection_due`.
+Task<Result<Tidied>> collect(Image& image, TidyTurn& turn, Freeing& freeing, TidyQueue::Job& job,
+                             FreeingPace::Step step, CollectorsTurn kind);
+
+}  // namespace atsfs
