@@ -120,6 +120,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [How large a discard an export takes](discard-limit.md)
 - [At the limits of the format](beyond-48-hosts.md)
 - [Writes to part of a page](small-writes.md)
+- [A torn rewrite of a qcow2 table](qcow2-tables.md)
 
 ## The test equipment
 

@@ -56,11 +56,3 @@ once those copies are gone. A third copy moves the limit and does not remove it.
 
 Nor can a takeover know whether a ruined last page was answered: [a write that is cut off leaves the same](bugs/journals-last-page.md). So it [warns](filled-journals.md), and goes on.
 **That assumes** that a first write takes one round trip; a mark in the slot after each would tell the two apart, but bring nothing back. Test: `LastJournalPage.IsStillLostIfBothCopiesAreDestroyed`.
-
-## qcow2 loses flushed data to a torn table
-
-QEMU rewrites a whole table in place to add one entry. If the array leaves garbage there and the host dies, the table's other entries are gone: 100 of 100 flushed writes were. To us that is an overwrite of whole pages, equal to a raw guest's.
-Once the old bytes and the host's memory are both gone, only a copy that was durable before the overwrite was sent can bring them back. One that is sent beside it can be torn too, or not arrive.
-So every overwrite would take two round trips, or go to a new place and need a record. To do that only for tables means parsing qcow2, whose header a raw guest can forge, though only to its own cost; that is
-the weakest point of this proof. **It assumes** that an overwrite is one command, and that atsfs does not interpret images. Any disk that tears with garbage does the same, and a raw image loses nothing.
-Test: `test_a_torn_table_costs_a_qcow2_guest_nothing_that_it_has_flushed`.

@@ -95,7 +95,50 @@ Task<Status> BlockIo::write_part_of_page(Block block, uint64_t offset, Buffers f
   }
   const Status status = co_await group.join();
   flush_due_ = true;
+  failed_changes_ += !status;
   co_return status;
+}
+
+// A sector that is left out must be durable as it was read. An earlier daemon, or a comparison that
+// has failed, may have left it in the array's cache.
+Task<Status> BlockIo::rewrite(Block block, uint64_t offset, Buffers from) {
+  const uint64_t length = total_bytes(from);
+  ATSFS_ASSERT(is_whole_pages(offset, length) && fits_in_its_block(offset, length));
+  const Sector first = sector_of(block, offset);
+  CO_TRY(co_await session_.require_within_volume(first));
+  if (!std::exchange(has_flushed_for_rewrites_, true)) ++failed_changes_;
+  CO_TRY(co_await flush_failed_changes());
+  auto turn = co_await share_.take(length);
+  Bytes old(length), bytes(length);
+  if (!co_await session_.read(first, old, Lane::data)) {
+    turn.reset();
+    co_return co_await rewrite_unreadable(block, offset, from);
+  }
+  gather(from, bytes);
+  TaskGroup group(session_.runtime());
+  for (uint64_t index = 0; index < length / sector_bytes; ++index) {
+    if (std::ranges::equal(sector_at(old, index), sector_at(bytes, index))) continue;
+    co_await group.wait_until_fewer_than(PatchWindow::widest);
+    SectorBytes found;
+    std::ranges::copy(sector_at(old, index), found.begin());
+    group.spawn(patch_sector(first + index, found, 0, sector_at(bytes, index)));
+  }
+  const Status status = co_await group.join();
+  flush_due_ = true;
+  failed_changes_ += !status;
+  co_return status;
+}
+
+// A page that cannot be read has nothing to lose, and only a plain write can heal it.
+Task<Status> BlockIo::rewrite_unreadable(Block block, uint64_t offset, Buffers from) {
+  CO_TRY(session_.alive());
+  const uint64_t length = total_bytes(from), half = round_down(length / 2, page_bytes);
+  if (half == 0) co_return co_await write_pages(block, offset, from);
+  const std::vector<iovec> head = slice(from, 0, half), tail = slice(from, half, length - half);
+  TaskGroup group(session_.runtime());
+  group.spawn(rewrite(block, offset, head));
+  group.spawn(rewrite(block, offset + half, tail));
+  co_return co_await group.join();
 }
 
 // Only a comparison that wins ends this, even if the sector seems to have the bytes already. So a

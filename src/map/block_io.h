@@ -41,6 +41,9 @@ class BlockIo {
 
   Task<Status> read(Block block, uint64_t offset, Buffers into);
   Task<Status> write(Block block, uint64_t offset, Buffers from);
+  // Whole pages, locked exclusively. Only the sectors that differ are sent, each by
+  // compare-and-write.
+  Task<Status> rewrite(Block block, uint64_t offset, Buffers from);
   Task<Status> zero(Block block, uint64_t begin, uint64_t end);
   Task<Status> zero(std::span<const Block> blocks);
   Task<Status> flush();
@@ -57,6 +60,7 @@ class BlockIo {
   // Puts `bytes` at `head` in a sector that was last seen to hold `found`.
   Task<Status> patch_sector(Sector sector, SectorBytes found, uint64_t head,
                             std::span<const uint8_t> bytes);
+  Task<Status> rewrite_unreadable(Block block, uint64_t offset, Buffers from);
   Task<Status> flush_failed_changes();
   Task<Status> zero_pages(std::span<const Extent> extents);
 
@@ -65,7 +69,7 @@ class BlockIo {
   PatchWindow::Share patching_;
   ThreadId thread_;
   uint64_t failed_changes_ = 0, failed_and_flushed_ = 0;
-  bool flush_due_ = false;
+  bool flush_due_ = false, has_flushed_for_rewrites_ = false;
 };
 
 }  // namespace atsfs

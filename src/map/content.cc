@@ -53,8 +53,11 @@ Task<Status> Content::touch() {
   if (touched_) co_return ok();
   CO_TRY(co_await map_->settle_table());
   CO_TRY(co_await scrub_when_there_is_space());
+  TaskGroup side_by_side(runtime());
   // Else the tenure has been adopted, and its predecessor's record is durable.
-  if (!is_marked_as_changed_) CO_TRY(co_await mark_as_changed());
+  if (!is_marked_as_changed_) side_by_side.spawn(mark_as_changed());
+  side_by_side.spawn(tables_.learn());
+  CO_TRY(co_await side_by_side.join());
   map_->read_ahead_after_a_miss();
   touched_ = true;
   co_return ok();
@@ -226,12 +229,7 @@ Task<Status> Content::retry_while_starved(Starved& starved, Attempt again) {
 Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& starved) {
   const uint64_t length = total_bytes(from), end = offset + length;
   if (scrub_needs_space_) CO_TRY(co_await scrub_before_growing(end));
-  const uint64_t first_page = round_down(offset, page_bytes), pages_end = round_up(end, page_bytes);
-  const bool shares = is_whole_pages(offset, length) || !guard("partial_page_is_exclusive");
-  auto locking =
-      shares ? ranges_.shared(first_page, pages_end) : ranges_.exclusive(first_page, pages_end);
-  std::optional<RangeLock::Ticket> ticket;
-  ticket.emplace(co_await locking);
+  CO_ASSIGN(std::optional<RangeLock::Ticket> ticket, co_await lock_for_a_write(offset, from));
   if (scrub_needs_space_ && end > root().size) {
     starved = block_at(offset);
     co_return ok();
@@ -318,7 +316,8 @@ Task<Status> Content::write_pieces(uint64_t offset, Buffers from, Starved& starv
 
 Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starved) {
   const LogicalBlock logical = block_at(offset);
-  const PageRun pages = PageRun::around(offset, total_bytes(from));
+  const uint64_t end = offset + total_bytes(from);
+  const PageRun pages = PageRun::around(offset, end - offset);
   Location target = locate(Intent::write, logical, 0, pages);
   if (!target.is_block()) {
     if (total_bytes(from) == block_bytes) {
@@ -331,6 +330,8 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starve
       CO_TRY(co_await versioned_.wait_for_a_reservation());
       CO_ASSIGN(target, co_await make_live(logical, Need::write, pages));
     }
+    if (target.lacks_pages() && has_a_private_table(offset, end))
+      co_return co_await write_page_by_page(offset, from, starved);
     if (target.lacks_pages()) co_return co_await versioned_.write_first(offset, from);
     if (!target.is_block()) {
       starved = logical;
@@ -339,7 +340,9 @@ Task<Status> Content::write_piece(uint64_t offset, Buffers from, Starved& starve
   } else if (!guard("second_write_waits_for_mapping")) {
     target.needed.reset();
   }
-  CO_TRY(co_await io_.write(target.block, offset, from));
+  auto writing = may_have_tables(offset, end) ? write_over_tables(target.block, offset, from)
+                                              : io_.write(target.block, offset, from);
+  CO_TRY(co_await writing);
   if (target.needed && !context_.journal.is_written(*target.needed)) {
     CO_TRY(co_await context_.journal.written(*target.needed));
   }

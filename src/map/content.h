@@ -22,6 +22,7 @@
 
 #include "map/discards.h"
 #include "map/part_discards.h"
+#include "map/qcow2_tables.h"
 #include "map/range_lock.h"
 #include "map/shortcuts.h"
 #include "map/versioned_io.h"
@@ -35,6 +36,7 @@ class Content {
   const std::shared_ptr<JournalledMap>& map() const { return map_; }
   Discards& discards() { return discards_; }
   VersionedIo& versioned() { return versioned_; }
+  Qcow2Tables& tables() { return tables_; }
   Runtime& runtime() const { return session_.runtime(); }
   const RootPage& root() const { return map_->root(); }
   uint64_t size() const;
@@ -145,12 +147,21 @@ class Content {
   Location map_ready_block(LogicalBlock logical, Need need);
   Result<Location> add_private_block(LogicalBlock logical, Need need, PageRun pages);
 
+  // content_tables.cc
+  Task<Status> read_unlocked(uint64_t offset, std::span<uint8_t> into);
+  Task<Result<RangeLock::Ticket>> lock_for_a_write(uint64_t offset, Buffers from);
+  bool may_have_tables(uint64_t begin, uint64_t end) const;
+  bool has_a_private_table(uint64_t begin, uint64_t end);
+  Task<Status> write_over_tables(Block block, uint64_t offset, Buffers from);
+  Task<Status> write_page_by_page(uint64_t offset, Buffers from, Starved& starved);
+
   Task<Status> reserve_if_it_fits(LogicalBlock logical, Starved& starved);
   // Calls `attempt` again whenever it has met a dry pool, and space has come.
   Task<Status> retry_while_dry(Attempt attempt);
   Task<Status> try_to_zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
   Task<Status> try_to_truncate(uint64_t size);
   Task<Status> zero_in_versions(uint64_t begin, uint64_t end);
+  Task<Status> write_zeros(uint64_t begin, uint64_t end);
   Task<Status> extend(uint64_t end);
   Task<Status> record_size(uint64_t size);
   Task<Status> zero_in_place(uint64_t begin, uint64_t end, Locking locking = Locking::by_page);
@@ -169,6 +180,7 @@ class Content {
   PartDiscards part_discards_;
   Shortcuts shortcuts_;
   RangeLock ranges_;
+  Qcow2Tables tables_{session_, ranges_, std::bind_front(&Content::read_unlocked, this)};
   Semaphore touching_;
   std::set<uint64_t> growing_;  // the turns of the writes that are landing beyond the end
   std::list<Growth> growths_;   // oldest first

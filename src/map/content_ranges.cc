@@ -95,6 +95,7 @@ Task<Status> Content::try_to_truncate(uint64_t size) {
   CO_TRY(co_await map_->prepare_step());
   note_write(session_.runtime().wall_time());
   const bool grows = size > root().size;
+  if (!grows) tables_.forget();  // a rollback ends here too
   Status status = co_await record_size(size);
   if (grows || root().mapped_end <= block_at(size) || size != root().size) co_return status;
 
@@ -165,6 +166,7 @@ Task<Status> Content::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool
 Task<Status> Content::try_to_zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size) {
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
+  if (tables_.is_stale()) CO_TRY(co_await tables_.learn());
   note_write(session_.runtime().wall_time());
   const uint64_t end = offset + length;
   if (mode == ZeroMode::reserve) {
@@ -216,7 +218,8 @@ Task<Status> Content::zero_in_place(uint64_t begin, uint64_t end, Locking lockin
     const LogicalBlock logical = map_->skip_holes(block_at(begin));
     begin = std::max(begin, offset_of(logical));
     if (logical >= root().mapped_end || begin >= end) break;
-    const bool partial = begin % block_bytes != 0 || end - begin < block_bytes;
+    const bool partial = begin % block_bytes != 0 || end - begin < block_bytes ||
+                         tables_.lists(begin, offset_of(logical + blocks_per_zeroing));
     const LogicalBlock stop =
         partial ? logical + 1
                 : std::min({logical + blocks_per_zeroing, page_end(logical), block_at(end)});
@@ -254,6 +257,9 @@ Task<Status> Content::zero_part_of_block(uint64_t begin, uint64_t end) {
   const Location target =
       locate(Intent::write, block_at(begin), 0, PageRun::around(begin, end - begin));
   ATSFS_ASSERT(!target.needs_core());
+  const bool is_in_place = target.is_block() || target.lacks_pages();
+  if (is_in_place && begin < root().size && tables_.lists(begin, end))
+    co_return co_await write_zeros(begin, end);
   if (target.needs_version() || target.lacks_pages())
     co_return co_await zero_in_versions(begin, end);
   if (!target.is_block()) co_return ok();
@@ -262,7 +268,6 @@ Task<Status> Content::zero_part_of_block(uint64_t begin, uint64_t end) {
 
 // Part of a page takes an ordinary write of zeros.
 Task<Status> Content::zero_in_versions(uint64_t begin, uint64_t end) {
-  static constexpr std::array<uint8_t, page_bytes> zeros{};
   const LogicalBlock logical = block_at(begin);
   const auto [middle, tail] = whole_pages_of(begin, end);
   if (middle < tail)
@@ -271,12 +276,17 @@ Task<Status> Content::zero_in_versions(uint64_t begin, uint64_t end) {
     if (from == to) continue;
     CO_TRY(co_await map_->load(logical));
     if (!versioned_.has_data(logical, PageRun::around(from, to - from))) continue;
-    const iovec edge = as_iovec(std::span(zeros).first(to - from));
-    Starved starved;
-    CO_TRY(co_await write_piece(from, {&edge, 1}, starved));
-    if (starved) co_return fail(pool_is_dry());
+    CO_TRY(co_await write_zeros(from, to));
   }
   co_return ok();
+}
+
+Task<Status> Content::write_zeros(uint64_t begin, uint64_t end) {
+  const Bytes zeros(end - begin);
+  const iovec from = as_iovec(zeros);
+  Starved starved;
+  CO_TRY(co_await write_piece(begin, {&from, 1}, starved));
+  co_return starved ? fail(pool_is_dry()) : ok();
 }
 
 Task<Status> Content::discard(LogicalBlock first, LogicalBlock end, Locking locking) {

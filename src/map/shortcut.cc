@@ -130,6 +130,8 @@ Task<Served> Shortcut::write(ThreadId worker, uint64_t offset, Buffers from) {
   if (!entry || !channel(worker).takes_writes(std::min(length, block_bytes))) {
     co_return Served{declined};
   }
+  if (!content_.tables().leaves_to_workers(offset, from) && guard("worker_leaves_qcow2_tables"))
+    co_return Served{declined};
   Served served{done};
   if (is_within_block(offset, length)) {
     const Location target = co_await place(worker, offset, end);

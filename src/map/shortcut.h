@@ -7,7 +7,7 @@
 // Invariants:
 // - Errors, and waits for space, a page or a lease, are the core's. So is a write's failure.
 // - A write is declined only if none of it was sent, because the Handle may refuse it.
-// - It writes only whole pages: see BlockIo.
+// - It writes only whole pages, and no qcow2 table: see BlockIo.
 // - It changes no metadata, but asks the core to map a hole, or to begin and finish a first write.
 // The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.

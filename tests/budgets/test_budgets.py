@@ -5,10 +5,11 @@ import mmap
 import os
 
 import pytest
+from cast import create
 from command_counts import REPEATS, Count, Meter, count
 from front_end import FLUSH, READ, WRITE, FrontEnd
 
-from mounted import GiB, KiB, MiB, doomed, opened
+from mounted import GiB, KiB, MiB, doomed, opened, run
 
 PAGE = 4 * KiB
 # These hold on every front end and every thread, with either kind of cache.
@@ -18,6 +19,7 @@ BUDGETS = {
     "overwrite": Count(1, 1),
     "first write": Count(3, 1),  # the data, and two copies of its record
     "part of a page": Count(2, 2),  # a read, and a compare-and-write
+    "qcow2 table": Count(2, 2),  # likewise, if one sector differs
     "fsync": Count(1, 1),
     # These three are on the mount, three names deep.
     "stat": Count(15, 13),
@@ -104,6 +106,22 @@ def test_requests_for_data_keep_their_budgets(cast, front_end, cache, threads):
             disk.read(block)
         with meter.request("read of a hole"):
             disk.read(block + 100 * MiB)
+    assert beyond_budget(meter) == {}
+
+
+def test_only_the_tables_of_a_qcow2_image_cost_more(cast):
+    meter = Meter(cast, "volatile", ["--workers=1", "--eager-workers"])
+    image, cluster = create(meter.host.mount / "image", "qcow2"), 64 * KiB
+    run("qemu-io", "-f", "qcow2", "-cwrite 0 64k", image)
+    data = image.stat().st_size - cluster
+    descriptor = cast.enter_context(doomed(image, os.O_RDWR))
+    table = bytearray(os.pread(descriptor, cluster, data - cluster))
+    for turn in range(REPEATS):
+        with meter.request("overwrite"):
+            os.pwrite(descriptor, bytes([turn]) * cluster, data)
+        table[-1] += 1
+        with meter.request("qcow2 table"):
+            os.pwrite(descriptor, table, data - cluster)
     assert beyond_budget(meter) == {}
 
 
