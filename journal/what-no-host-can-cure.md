@@ -3,20 +3,12 @@
 Most proofs have one form: two histories look the same to the daemon, and need different answers. Each names what it assumes, which is where to attack it.
 What they say of Linux is from the entries that they link to. "Host" means an unchanged kernel with our daemon; a filesystem in the kernel would not have the five that come from FUSE.
 
-## An append or a truncate that got ENOSPC lands after a crash
-
-The array takes one copy of the record, and from then on refuses every write. The host dies after its answer. In another history both copies landed, the call succeeded,
-and the array then lost the write of one copy. The LUN is the same, and there the replay must apply the record, so it does here. No later write can undo it, since none is taken.
-
-That leaves the choice of answer. Success would vouch for a record with one copy, whose loss no takeover would notice. To wait holds the file, and [its directory](bugs/refused-append-lands.md), until the array has room.
-Even with both copies refused, an earlier attempt whose reply was lost may have landed. **It assumes** that a full array must give ENOSPC and not a hang, which is what lets QEMU pause a guest.
-Test: `test_an_append_that_gets_enospc_does_not_land_after_a_crash`.
-
 ## A failed asynchronous write of over 1 MiB leaves zeros and its later pieces
 
 The kernel sends it as several requests, with nothing to show that they are [one call](bugs/failed-piece-leaves-zeros.md). So the daemon sees a write that fails, and then one that begins where that would have ended.
 Two calls of a guest, the second after the array has room again, send the same. There the second must succeed (P7), and here it must fail. No limit of time parts them, since the kernel may hold a piece back for any time.
-Nor is there any way to hide the piece until the call has ended, of which we never hear. **It assumes** P7: an array with room again refuses nothing. Test: `test_an_asynchronous_append_that_fails_leaves_no_zeros`.
+Nor is there any way to hide the piece until the call has ended, of which we never hear. **It assumes** P7: an array with room again refuses nothing.
+It holds only for `RWF_APPEND`, which leaves no trace in a request; `O_APPEND` does, and is cured. Test: `test_an_asynchronous_append_by_a_flag_of_the_call_leaves_no_zeros`.
 
 ## `ftruncate` gives `EINTR` once
 

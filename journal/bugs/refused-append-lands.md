@@ -1,6 +1,6 @@
 # An append that a thin array refused landed all the same
 
-Broken: that an append lands or fails. Fixed, unless its host dies in between. Found by a tester.
+Broken: that an append lands or fails. Fixed. Found by a tester.
 
 **How it showed.** The array had no space for the journal's next page, but took the data. The append got ENOSPC, its program repeated it, and once there was room the
 file had it twice.
@@ -11,14 +11,16 @@ file had it twice.
 If the record has landed by then, the write succeeds. The kernel must never hear of a size that falls again, or it would place the next append behind a gap, so `Content::size` shows a write's size only once
 its record is written. Before the bytes beyond the end are zeroed, the second record is durable and peers' views are outdated, as after a truncate.
 
-The refused page is [sent again only after the second has landed](refused-truncate-cuts-the-file.md). Still open: the array can take one copy of the first page, and nothing
+The refused page is [sent again only after the second has landed](refused-truncate-cuts-the-file.md). But the array can take one copy of the first page, and nothing
 after it. A peer then sees the append until there is room, and a crash keeps it. Nor is anything taken back if the journal has no room.
+In those cases the answer is `EIO`. To count the copies that were answered would not do, since a refused write may have landed in part, or before a lost reply. To give `EIO` for every refused record would hide
+the cause in the usual case. So the page's attempts are waited for, and both its copies are read. A guest keeps `ENOSPC`, since it pauses at that and then writes to the same place.
 
 An earlier fix had such a write made again in its place until it and the size were durable. That lost fsynced data and could hang a directory (below), which is worse, so it
 was undone. To wait for the record alone would lose nothing, but hang in the same way. To answer with success would break the rule that an answered change is durable, on which
 resumes rest.
 
-**Test.** `test_an_append_that_gets_enospc_does_not_land` finds the append without the fix. `test_an_append_that_gets_enospc_does_not_land_after_a_crash` is expected to fail.
+**Test.** `test_an_append_that_gets_enospc_does_not_land` finds the append without the fix. `test_a_new_size_that_may_outlast_a_crash_gets_eio_except_for_a_guest` got `ENOSPC`.
 
 **Cost.** A refused write waits for the file's other requests. The next growth costs a flush and a write of the lease.
 

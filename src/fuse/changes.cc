@@ -114,6 +114,21 @@ Task<Status> grow_in_turn(Filesystem& filesystem, Opening& opening, uint64_t off
   co_return growth->outcome;
 }
 
+// Then a program would take ENOSPC to mean that nothing has happened.
+Status owning_up_to_doubt(Status outcome) {
+  if (leaves_the_size_in_doubt(outcome)) outcome.error().code = Code::io;
+  return outcome;
+}
+
+// Only a piece that has been cut from an append starts beyond the end, and the one before has
+// failed. That leaves no trace that a restart would keep, so this also refuses RWF_NOAPPEND there.
+Status check_for_a_gap(const Opening& opening, uint64_t offset) {
+  const OpenFile& file = opening.file;
+  if (offset <= opening.handle->size() || file.growths.contains(offset)) return ok();
+  if (file.last_failed_write.first == offset) return fail(file.last_failed_write.second);
+  return fail(Code::invalid, "a write through a descriptor with O_APPEND would leave a gap");
+}
+
 // For any change but a write.
 Nodes::Move begin_resize(Filesystem& filesystem, Opening& opening) {
   OpenFile& file = opening.file;
@@ -221,7 +236,7 @@ Task<Status> truncate(Request request, Opening& opening, uint64_t size) {
   Handle& handle = *opening.handle;
   const bool shrinks = size < handle.size();
   Nodes::Move move = begin_resize(request.filesystem, opening);
-  const Status truncated = co_await handle.truncate(size);
+  const Status truncated = owning_up_to_doubt(co_await handle.truncate(size));
   note_change(request.filesystem, opening);
   CO_TRY(truncated);
   store_in_order(request.note.has_truncated, true);
@@ -267,6 +282,44 @@ Task<Status> check_for_false_end(Filesystem& filesystem, Opening& opening, Chang
   co_return fail(Code::interrupted, "this file has been resumed; make the call again");
 }
 
+Task<Status> judge_and_write(Request request, Opening& opening, uint64_t offset, Buffers from,
+                             WriteKind kind) {
+  Filesystem& filesystem = request.filesystem;
+  const bool may_append = kind != WriteKind::is_placed;
+  if (offset == past_every_read && filesystem.nodes.at(opening.node()).may_lag())
+    CO_TRY(co_await check_for_false_end(filesystem, opening, write_of(offset, from)));
+  CO_TRY(check_range(offset, total_bytes(from)));
+  OpenFile& file = opening.file;
+  CO_ASSIGN(const bool is_trusted,
+            co_await is_trusted_in_turn(filesystem, opening, request.id, offset, may_append));
+  const uint64_t end = offset + total_bytes(from);
+  const uint64_t true_end =
+      std::max(opening.handle->size(), file.growths.empty() ? 0 : file.growths.rbegin()->first);
+  filesystem.admitted_writes.remove(request.buffer);
+  const bool was_admitted = request.note.is_admitted && guard("admitted_write_is_not_judged_again");
+  if (!is_trusted && !was_admitted) {
+    Node& node = filesystem.nodes.at(opening.node());
+    const Change change = write_of(offset, from);
+    const bool is_placed = is_surely_placed(node, change, request.header.pid, true_end);
+    node.next_piece.reset();
+    if (!is_placed && end - offset >= least_piece_bytes) node.next_piece = end;
+    if (!is_placed) co_return co_await refuse(request, opening, change);
+  }
+  if (kind == WriteKind::appends) CO_TRY(check_for_a_gap(opening, offset));
+  store_in_order(request.note.is_admitted, true);
+  const bool grows = end > opening.handle->size();
+  for (Opening& other : file.openings) {
+    if (grows && other.node() != opening.node())
+      note_whether_it_knows_the_end(filesystem, other, false);
+  }
+  const Nodes::Move move = grows ? filesystem.nodes.begin_move(opening.node()) : nullptr;
+  const Status written = co_await (grows ? grow_in_turn(filesystem, opening, offset, from)
+                                         : opening.handle->write(offset, from));
+  filesystem.admitted_writes.add(request.buffer);
+  note_change(filesystem, opening);
+  co_return written;
+}
+
 }  // namespace
 
 Task<Result<Nodes::Move>> begin_change(Filesystem& filesystem, Opening& opening, uint64_t end) {
@@ -294,39 +347,13 @@ bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t
 }
 
 Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
-                           bool may_append) {
-  Filesystem& filesystem = request.filesystem;
-  if (offset == past_every_read && filesystem.nodes.at(opening.node()).may_lag())
-    CO_TRY(co_await check_for_false_end(filesystem, opening, write_of(offset, from)));
-  CO_TRY(check_range(offset, total_bytes(from)));
-  OpenFile& file = opening.file;
-  CO_ASSIGN(const bool is_trusted,
-            co_await is_trusted_in_turn(filesystem, opening, request.id, offset, may_append));
-  const uint64_t end = offset + total_bytes(from);
-  const uint64_t true_end =
-      std::max(opening.handle->size(), file.growths.empty() ? 0 : file.growths.rbegin()->first);
-  filesystem.admitted_writes.remove(request.buffer);
-  const bool was_admitted = request.note.is_admitted && guard("admitted_write_is_not_judged_again");
-  if (!is_trusted && !was_admitted) {
-    Node& node = filesystem.nodes.at(opening.node());
-    const Change change = write_of(offset, from);
-    const bool is_placed = is_surely_placed(node, change, request.header.pid, true_end);
-    node.next_piece.reset();
-    if (!is_placed && end - offset >= least_piece_bytes) node.next_piece = end;
-    if (!is_placed) co_return co_await refuse(request, opening, change);
-  }
-  store_in_order(request.note.is_admitted, true);
-  const bool grows = end > opening.handle->size();
-  for (Opening& other : file.openings) {
-    if (grows && other.node() != opening.node())
-      note_whether_it_knows_the_end(filesystem, other, false);
-  }
-  const Nodes::Move move = grows ? filesystem.nodes.begin_move(opening.node()) : nullptr;
-  const Status written = co_await (grows ? grow_in_turn(filesystem, opening, offset, from)
-                                         : opening.handle->write(offset, from));
-  filesystem.admitted_writes.add(request.buffer);
-  note_change(filesystem, opening);
-  co_return written;
+                           WriteKind kind) {
+  Status status = co_await judge_and_write(request, opening, offset, from, kind);
+  // A guest pauses at ENOSPC, and then writes to the same place again.
+  const bool is_a_guests = kind != WriteKind::appends && request.filesystem.files.is_qemus(opening);
+  if (!is_a_guests) status = owning_up_to_doubt(status);
+  if (!status) opening.file.last_failed_write = {offset + total_bytes(from), status.error()};
+  co_return status;
 }
 
 // An answer with the old size may be on its way, and the kernel would take it after the notice.

@@ -34,8 +34,10 @@ Task<Status> end_change(Filesystem& filesystem, Opening& opening, Status outcome
 // Handle.
 bool is_overwrite(const Filesystem& filesystem, const Opening& opening, uint64_t end,
                   bool may_append);
+// By its descriptor's flags, and by who makes it.
+enum class WriteKind { is_placed, may_append, appends };
 Task<Status> write_checked(Request request, Opening& opening, uint64_t offset, Buffers from,
-                           bool may_append);
+                           WriteKind kind);
 // Before the answer to any write that has succeeded. It costs nothing unless the node may lag.
 Task<> pass_on_write(Filesystem& filesystem, Opening& opening, uint64_t end);
 // Before it is answered.

@@ -154,8 +154,13 @@ class MountRequest final : public FrontEnd {
     co_return status;
   }
 
-  Task<Status> write_to(Opening& opening) {
+  WriteKind kind_of_write(const Opening& opening) const {
+    if (request_.flags & O_APPEND) return WriteKind::appends;
     const bool may_append = request_.may_append(opening.is_trusted_as_qemu());
+    return may_append ? WriteKind::may_append : WriteKind::is_placed;
+  }
+
+  Task<Status> write_to(Opening& opening) {
     ByteRange changed = request_.range();
     Status status;
     if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
@@ -165,7 +170,7 @@ class MountRequest final : public FrontEnd {
     } else {
       const Request checked(connection_, request_.buffer);
       status = co_await write_checked(checked, opening, guest_request.offset, guest_request.data,
-                                      may_append);
+                                      kind_of_write(opening));
       changed.first = 0;  // the page with the kernel's old end may be anywhere
     }
     if (!opening.file.pages->is_empty()) co_await drop_changed_pages(filesystem_, opening, changed);

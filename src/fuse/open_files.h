@@ -116,6 +116,7 @@ struct OpenFile {
   Signal changed;          // a lock or an opening has gone, or a resume has ended
   Signal judged;           // a write has been, or a resize has ended: see changes.h
   std::multimap<uint64_t, std::shared_ptr<Growth>> growths;  // by their ends
+  std::pair<uint64_t, Error> last_failed_write{};            // and where it would have ended
   uint64_t resizes = 0;          // the other changes under way that may move the end
   uint64_t awaited_notices = 0;  // by changes that are about to be answered
 };

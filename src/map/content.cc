@@ -6,6 +6,10 @@
 namespace atsfs {
 namespace {
 
+constexpr std::string_view size_is_in_doubt =
+    "the array is out of space, and may have taken a file's new size all the same; give its pool "
+    "more, and then look at the size";
+
 // By an earlier life of this host, whose tenure has been adopted.
 bool was_changed_in(const RootPage& root, Tenure tenure) {
   return root.unclean && root.last_writers_tenure == tenure && guard("adopted_tenure_counts_once");
@@ -16,6 +20,10 @@ bool may_have_data_beyond_its_end(const RootPage& root) {
 }
 
 }  // namespace
+
+bool leaves_the_size_in_doubt(const Status& status) {
+  return !status && status.error().message == size_is_in_doubt;
+}
 
 Status check_range(uint64_t offset, uint64_t length) {
   if (offset <= max_file_bytes && length <= max_file_bytes - offset) return ok();
@@ -276,17 +284,25 @@ Task<Status> Content::write_if_it_fits(uint64_t offset, Buffers from, Starved& s
 
 Task<Status> Content::settle_refused(const Growth& growth, Error refusal) {
   auto ticket = co_await ranges_.exclusive(0, max_file_bytes);
-  if (!growth.is_taken_back) {
+  if (!growth.taken_back_by) {
     const Status prepared = co_await map_->prepare_step();
     if (context_.journal.is_written(growth.record)) co_return session_.alive();
     if (prepared) take_back_unwritten_growth();
   }
-  co_return fail(refusal);
+  co_return fail(co_await explain_refusal(growth, refusal));
+}
+
+Task<Error> Content::explain_refusal(Growth growth, Error refusal) {
+  bool may_stand = true;
+  if (growth.taken_back_by)
+    may_stand = co_await context_.journal.may_be_found_alone(growth.record, *growth.taken_back_by);
+  if (may_stand) refusal.message = size_is_in_doubt;
+  co_return refusal;
 }
 
 const Content::Growth* Content::first_unwritten_growth() const {
   const auto found = std::ranges::find_if(growths_, [&](const Growth& growth) {
-    return !growth.is_taken_back && !context_.journal.is_written(growth.record);
+    return !growth.taken_back_by && !context_.journal.is_written(growth.record);
   });
   return found == growths_.end() ? nullptr : &*found;
 }
@@ -299,8 +315,8 @@ void Content::take_back_unwritten_growth() {
     map_->commit({.change = Change::resize, .value = end});
   }
   for (Growth& growth : growths_) {
-    if (growth.is_taken_back || context_.journal.is_written(growth.record)) continue;
-    growth.is_taken_back = true;
+    if (growth.taken_back_by || context_.journal.is_written(growth.record)) continue;
+    growth.taken_back_by = map_->last_record();
     context_.journal.hold_back(growth.record, map_->last_record());
   }
 }

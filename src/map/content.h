@@ -109,7 +109,7 @@ class Content {
   struct Growth {
     Sequence record;
     uint64_t size_without;
-    bool is_taken_back = false;
+    std::optional<Sequence> taken_back_by{};
   };
 
   Location locate(Intent intent, LogicalBlock logical, uint64_t end = 0,
@@ -135,6 +135,7 @@ class Content {
   Task<Status> grow_to(uint64_t end);
   // After the write has let go of its range. It succeeds after all if the record has landed.
   Task<Status> settle_refused(const Growth& growth, Error refusal);
+  Task<Error> explain_refusal(Growth growth, Error refusal);
   const Growth* first_unwritten_growth() const;
   // In a step, with the whole file locked. So each of those writes has been refused.
   void take_back_unwritten_growth();
@@ -208,6 +209,8 @@ inline bool has_blocks_to_discard_or_free(const RootPage& root) {
 inline bool needs_tidying(const RootPage& root) {
   return has_blocks_to_discard_or_free(root) || root.collection_due;
 }
+// Such a Code::no_space leaves a new size that a peer may see, and a crash may keep.
+bool leaves_the_size_in_doubt(const Status& status);
 Status check_range(uint64_t offset, uint64_t length);
 
 }  // namespace atsfs

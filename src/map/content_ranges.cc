@@ -75,8 +75,10 @@ Task<Status> Content::record_size(uint64_t size) {
   // Without room for the record that would take it back, only waiting gives a true answer.
   while (failed_with(recorded, Code::no_space) && !context_.journal.has_room())
     recorded = co_await map_->written();
-  if (failed_with(recorded, Code::no_space) && guard("refused_truncate_is_taken_back"))
+  if (failed_with(recorded, Code::no_space) && guard("refused_truncate_is_taken_back")) {
     take_back_unwritten_growth();
+    recorded = fail(co_await explain_refusal(*resize, recorded.error()));
+  }
   growths_.erase(resize);
   co_return recorded;
 }

@@ -23,7 +23,8 @@ Journal::Journal(HostSession& session, Heartbeat& heartbeat)
       sendable_(session.runtime()),
       progress_(session.runtime()),
       checkpoint_due_(session.runtime()),
-      checkpointed_(session.runtime()) {}
+      checkpointed_(session.runtime()),
+      attempt_ended_(session.runtime()) {}
 
 Task<Status> Journal::start(Sequence first) {
   ATSFS_ASSERT(unwritten_.empty() && writes_ == 0);
@@ -84,6 +85,32 @@ void Journal::hold_back(Sequence refused, Sequence undoing) {
     unwritten_[refused - written_end_ - 1].held_until = undoing;
 }
 
+// A refusal does not show that nothing has landed: a part may have, or an attempt that lost its
+// reply.
+Task<bool> Journal::may_be_found_alone(Sequence refused, Sequence undoing) {
+  const Sequence page{refused.value - 1};
+  auto is_due = [&] { return !is_written(refused) && is_held_back(page, 1); };
+  while (is_due() && unwritten(page).being_sent > 0) {
+    if (!co_await session_.wait(attempt_ended_)) co_return true;
+  }
+  if (!is_due()) co_return is_written(refused) && !is_written(undoing);
+  Bytes sent(page_bytes), found(page_bytes);
+  encode_page(page, sent);
+  for (int copy : {0, 1}) {
+    const Sector address = session_.geometry().journal(session_.self().slot, page, copy);
+    const Status read = co_await session_.read(address, found, Lane::metadata);
+    if (!read || found == sent) co_return !is_written(undoing);
+  }
+  co_return false;
+}
+
+void Journal::encode_page(Sequence page, std::span<uint8_t> into) {
+  const Geometry& geometry = session_.geometry();
+  const Incarnation self = session_.self();
+  encode(unwritten(page).page, geometry, geometry.journal(self.slot, page), {page.value, self},
+         into);
+}
+
 bool Journal::is_held_back(Sequence first, uint32_t count) const {
   auto page = [&](Sequence sequence) -> auto& { return unwritten_[sequence - written_end_]; };
   Sequence next = first, until;
@@ -124,14 +151,10 @@ Task<> Journal::send_batches() {
 
 Task<> Journal::write_batch(Sequence first, uint32_t count) {
   ATSFS_ASSERT(written_end_ <= first && first + count <= sent_end_);
-  const Geometry& geometry = session_.geometry();
-  const Incarnation self = session_.self();
   Bytes bytes(count * page_bytes);
   for (uint32_t index = 0; index < count; ++index) {
-    JournalPage& page = unwritten_[first + index - written_end_].page;
-    page.durable_end = written_end_;
-    encode(page, geometry, geometry.journal(self.slot, first + index), {first.value + index, self},
-           std::span(bytes).subspan(index * page_bytes, page_bytes));
+    unwritten(first + index).page.durable_end = written_end_;
+    encode_page(first + index, std::span(bytes).subspan(index * page_bytes, page_bytes));
   }
 
   ATSFS_ASSERT(may_send_a_batch());
@@ -159,15 +182,19 @@ Task<Status> Journal::write_copy(Sequence first, int copy, const Bytes& bytes) {
   const Sector address = session_.geometry().journal(session_.self().slot, first, copy);
   Backoff backoff(session_, 10ms, 1s);
   ++copies_in_flight_;
+  const uint32_t count = bytes.size() / page_bytes;
   for (int attempt = 1;; ++attempt) {
-    while (is_held_back(first, bytes.size() / page_bytes)) {
+    while (is_held_back(first, count)) {
       ++copies_held_back_;
       sendable_.notify_all();
       CO_TRY(co_await session_.wait(progress_));
       --copies_held_back_;
     }
     const Attempt begun = ++last_attempt_;
+    for (uint32_t index = 0; index < count; ++index) ++unwritten(first + index).being_sent;
     Status status = co_await session_.write(address, bytes, Lane::metadata);
+    for (uint32_t index = 0; index < count; ++index) --unwritten(first + index).being_sent;
+    attempt_ended_.notify_all();
     if (status) {
       --copies_in_flight_;
       if (copies_held_back_ > 0) sendable_.notify_all();

@@ -35,6 +35,8 @@ class Journal {
   // The unwritten record `refused` is undone by the later record `undoing`. Its page is not sent
   // again until all up to that one have landed, so that no reader finds it alone.
   void hold_back(Sequence refused, Sequence undoing);
+  // After that. False if no reader and no replay can ever find `refused` without `undoing`.
+  Task<bool> may_be_found_alone(Sequence refused, Sequence undoing);
 
   bool is_written(Sequence end) const { return end <= written_end_; }
   // Whether a replay could still meet a record before `end`.
@@ -72,6 +74,7 @@ class Journal {
     JournalPage page;
     bool done = false;
     Sequence held_until;  // see hold_back()
+    uint32_t being_sent = 0;
   };
 
   using Attempt = Number<struct JournalAttemptTag, uint64_t>;
@@ -85,6 +88,8 @@ class Journal {
   bool is_under_pressure() const;
   bool may_send_a_batch() const;
   bool is_held_back(Sequence first, uint32_t count) const;
+  Unwritten& unwritten(Sequence page) { return unwritten_[page - written_end_]; }
+  void encode_page(Sequence page, std::span<uint8_t> into);
   Task<> send_batches();
   Task<> write_batch(Sequence first, uint32_t count);
   Task<Status> write_copy(Sequence first, int copy, const Bytes& bytes);
@@ -102,7 +107,7 @@ class Journal {
   Attempt last_attempt_;
   std::optional<Refusal> refusal_;
   uint64_t writes_ = 0;
-  Signal sendable_, progress_, checkpoint_due_, checkpointed_;
+  Signal sendable_, progress_, checkpoint_due_, checkpointed_, attempt_ended_;
 };
 
 }  // namespace atsfs

@@ -21,10 +21,10 @@ _long = ctypes.c_long
 class Requests:
     """Linux's native asynchronous I/O. All requests of a kind share one buffer."""
 
-    def __init__(self, count, size):
+    def __init__(self, count, size, flags=0):
         self._context = ctypes.c_ulong()
         wait_until(lambda: self._set_up(count), f"room for {count} requests in fs.aio-max-nr")
-        self._size, self._pending = size, 0
+        self._size, self._flags, self._pending = size, flags, 0
         self._buffer = mmap.mmap(-1, size)
         self._buffer.write(b"f" * size)
 
@@ -47,7 +47,7 @@ class Requests:
 
     def _submit(self, kind, descriptor, address, size, offset):
         block = ctypes.create_string_buffer(
-            struct.pack("<16xHhIQQq16x", kind, 0, descriptor, address, size, offset))
+            struct.pack("<12xIHhIQQq16x", self._flags, kind, 0, descriptor, address, size, offset))
         blocks = ctypes.c_void_p(ctypes.addressof(block))
         assert _libc.syscall(IO_SUBMIT, self._context, _long(1), ctypes.byref(blocks)) == 1
         self._pending += 1

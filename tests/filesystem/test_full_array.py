@@ -1,18 +1,20 @@
 """A thin array that has no space left behind the LUN."""
 
+import os
 import time
 
 import pytest
-from cast import outcome, place_of_write
+from cast import NAMED_QEMU, outcome, place_of_write
 
+from known_issues import expect, known_issue
 from mounted import MiB, run
 
 LONGEST_PAUSE_OF_THE_JOURNAL = 1
 
 
-def refuse_the_journal(lab, host):
+def refuse_the_journal(lab, host, **options):
     table = lab.json("inspect", lab.url, "lease", "/")["records"][0]["sector"]
-    return lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}")
+    return lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}", **options)
 
 
 @pytest.mark.parametrize("call", ["os.ftruncate(f, MiB)", "os.ftruncate(f, 9 * MiB)",
@@ -83,3 +85,50 @@ def test_an_image_is_released_although_anothers_record_is_refused(cast):
     assert outcome(moving, "os.pwrite(f, b'C' * 4096, 0); os.close(f)", seconds=60) is None
     cast.holder(peer.mount / "moving").do("os.pwrite(f, b'D', 0)")
     assert (peer.mount / "moving").read_bytes() == b"D".ljust(4096, b"C")
+
+
+@pytest.mark.parametrize("name, flags, call, answer", [
+    (None, "os.O_APPEND", "os.write(f, b'B')", "EIO"),
+    (None, "0", "os.ftruncate(f, 0)", "EIO"),
+    (NAMED_QEMU, "0", "os.write(f, b'B')", "ENOSPC")])
+def test_a_new_size_that_may_outlast_a_crash_gets_eio_except_for_a_guest(cast, name, flags, call, answer):
+    """The array takes one copy of the record, and nothing that could undo it."""
+    lab = cast.lab()
+    host, peer = lab.hosts
+    writer = cast.holder(host.mount / "log", f"os.O_RDWR | os.O_CREAT | {flags}", name=name).do("os.write(f, b'A')")
+    refuse_the_journal(lab, host, skip=1)
+    assert outcome(writer, call, seconds=60) == answer
+    host.kill()
+    lab.atsfs("evict", peer.mount, host.name)
+    assert (peer.mount / "log").read_bytes() != b"A", "the record was never in doubt"
+
+
+def zeros_after_a_failed_append(cast, open_flags, call_flags):
+    """The array refuses the lease to the first piece of an asynchronous write, and not to the second."""
+    lab = cast.lab(hosts=1)
+    host, = lab.hosts
+    for attempt in range(12):  # a stat must come between the second piece and the kernel's truncate
+        log = host.mount / f"log{attempt}"
+        log.write_bytes(b"A" * MiB)
+        lab.wait_for_release(log.name)
+        writer = cast.holder(log, f"os.O_RDWR | os.O_DIRECT | {open_flags}", imports="floods")
+        writer.do(f"requests = Requests(1, 2 * MiB, flags={call_flags})")
+        lease = lab.json("inspect", lab.url, "lease", f"/{log.name}")["records"][0]["sector"]
+        lab.san.fault("no-space", host=host.name, sectors=f"{lease}+1", count=1)
+        writer.begin("requests.submit(WRITE, f, 0); requests.outcomes()")
+        while not writer.has_answered(0.0005):
+            log.stat()
+        assert writer.answer() is None
+        lab.san.clear()
+        if 0 in log.read_bytes():
+            return True
+    return False
+
+
+def test_an_asynchronous_append_that_fails_leaves_no_zeros(cast):
+    assert not zeros_after_a_failed_append(cast, os.O_APPEND, 0)
+
+
+@known_issue("nothing shows that its second piece belongs to an append")
+def test_an_asynchronous_append_by_a_flag_of_the_call_leaves_no_zeros(cast):
+    expect(not zeros_after_a_failed_append(cast, 0, os.RWF_APPEND), "its second MiB is in the file, behind zeros")

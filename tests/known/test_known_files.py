@@ -96,40 +96,6 @@ def test_a_slow_reader_is_not_starved_by_a_peer_that_keeps_trimming(cast):
     expect(outcome(reader, "answer = os.pread(f, 1, 0)") == b"x", "bytes that never change cannot be read")
 
 
-@known_issue("a piece that fails before it is admitted is forgotten, and a stat raises the size that the kernel goes back to")
-def test_an_asynchronous_append_that_fails_leaves_no_zeros(cast):
-    """The array refuses the lease to the first piece, and not to the second."""
-    lab = cast.lab(hosts=1)
-    host, = lab.hosts
-    for attempt in range(20):  # a stat must come between the second piece and the kernel's truncate
-        log = host.mount / f"log{attempt}"
-        log.write_bytes(b"A" * MiB)
-        lab.wait_for_release(log.name)
-        writer = cast.holder(log, "os.O_RDWR | os.O_APPEND | os.O_DIRECT", imports="floods")
-        writer.do("requests = Requests(1, 2 * MiB)")
-        lease = lab.json("inspect", lab.url, "lease", f"/{log.name}")["records"][0]["sector"]
-        lab.san.fault("no-space", host=host.name, sectors=f"{lease}+1", count=1)
-        writer.begin("requests.submit(WRITE, f, 0); requests.outcomes()")
-        while not writer.has_answered(0.0005):
-            log.stat()
-        assert writer.answer() is None
-        lab.san.clear()
-        expect(0 not in log.read_bytes(), "its second MiB is in the file, behind zeros")
-
-
-@known_issue("the array has taken one copy of the record, and takes nothing that could undo it")
-def test_an_append_that_gets_enospc_does_not_land_after_a_crash(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-    writer = cast.holder(host.mount / "log", "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'A')")
-    table = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"] - 2
-    lab.san.fault("no-space", host=host.name, op="write", sectors=f"0+{table}", skip=1)
-    assert outcome(writer, "os.write(f, b'B')", seconds=60) == "ENOSPC"
-    host.kill()
-    lab.atsfs("evict", peer.mount, host.name)
-    expect((peer.mount / "log").read_bytes() == b"A", "a program that repeats its append has it twice")
-
-
 @known_issue("a request that sixteen daemons have not survived is taken to have killed them")
 def test_a_stalled_write_outlasts_seventeen_restarts(cast):
     lab = cast.lab(hosts=1)
