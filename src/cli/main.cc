@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/config.h"
+#include "cli/suggestion.h"
 #include "cli/target.h"
 #include "cli/version.h"
 
@@ -14,6 +15,21 @@ namespace atsfs::cli {
 namespace {
 
 constexpr int exit_failure = 1, exit_usage = 2;
+
+// False unless the parse has failed at a word that should have been a command.
+bool explain_unknown_command(const CLI::App& app) {
+  const CLI::App* last = &app;
+  while (!last->get_subcommands().empty()) last = last->get_subcommands().front();
+  std::vector<std::string> names;
+  for (const CLI::App* command : last->get_subcommands({})) names.push_back(command->get_name());
+  const std::vector<std::string> extra = app.remaining(true);
+  if (names.empty() || extra.empty() || extra.front().starts_with('-')) return false;
+  const std::string prefix = last == &app ? "atsfs" : "atsfs " + last->get_name();
+  const std::optional<std::string> meant = suggest(extra.front(), names);
+  say(stderr, "{} has no command '{}'. {}\n", prefix, extra.front(),
+      meant ? fmt::format("Did you mean '{}'?", *meant) : fmt::format("See `{} --help`.", prefix));
+  return true;
+}
 
 int run(int argument_count, char** arguments) {
   CLI::App app("A clustered filesystem for VM images on one shared SCSI LUN", "atsfs");
@@ -52,6 +68,7 @@ int run(int argument_count, char** arguments) {
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
+    if (explain_unknown_command(app)) return exit_usage;
     return app.exit(error) == 0 ? 0 : exit_usage;
   }
   if (app.get_subcommands().empty()) {

@@ -71,6 +71,11 @@ Task<Result<Json>> check_paths(EventLoop* loop, Json) {
   co_return Json::object();
 }
 
+MountOptions with_quotas(MountOptions options, CapWatch& watch) {
+  options.growth_gate = &watch.quotas();
+  return options;
+}
+
 // Never answered.
 Task<Result<Json>> restart(Json) {
   kill(getpid(), SIGUSR2);
@@ -84,7 +89,8 @@ Daemon::Daemon(EventLoop& loop, DaemonOptions options, SavedState& saved_state)
       options_(std::move(options)),
       workers_(loop, count_workers(options_), options_.use_of_workers,
                [this](ThreadId worker) { return volume()->can_use(worker); }),
-      rejoiner_(loop, with_workers(options_.device, workers_), options_.mount),
+      rejoiner_(loop, with_workers(options_.device, workers_),
+                with_quotas(options_.mount, cap_watch_)),
       mount_pins_(
           [&saved_state, closer = std::make_shared<BackgroundCloser>()](FileDescriptor pin) {
             saved_state.descriptors().put(mount_pin_id, std::move(pin), closer);

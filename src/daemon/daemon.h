@@ -85,9 +85,9 @@ class Daemon final : public Host {
   EventLoop& loop_;
   DaemonOptions options_;
   WorkerPool workers_;
-  Rejoiner rejoiner_;
   Activity activity_;
   CapWatch cap_watch_{*this, loop_};
+  Rejoiner rejoiner_;
   TaskGroup watching_{loop_}, trying_{loop_};
   MountPins mount_pins_;
   SavedState& saved_state_;

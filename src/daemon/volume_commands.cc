@@ -35,6 +35,21 @@ Task<Result<Json>> evict(Daemon* daemon, Json request) {
   co_return Json::object();
 }
 
+Task<Result<Json>> forget(Daemon* daemon, Json request) {
+  CO_ASSIGN(std::string host, field<std::string>(request, "host"));
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->forget(host));
+  co_return Json::object();
+}
+
+Task<Result<Json>> protect(Daemon* daemon, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  CO_ASSIGN(const bool on, field<bool>(request, "on"));
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await volume->set_protected(FileId::from_inode_number(inode), on));
+  co_return Json::object();
+}
+
 Task<Result<Json>> grow(Daemon* daemon, Json) {
   std::shared_ptr<Volume> volume = daemon->volume();
   CO_ASSIGN(uint64_t gained, co_await volume->grow());
@@ -70,6 +85,9 @@ void add_volume_commands(Daemon& daemon) {
   add_guest_commands(daemon);
   add_snapshot_commands(daemon);
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
+  daemon.add_command("quota", std::bind_front(&CapWatch::quota, &daemon.cap_watch()));
+  daemon.add_command("protect", std::bind_front(protect, &daemon));
+  daemon.add_command("forget", std::bind_front(forget, &daemon));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));
   daemon.add_command("add-path", std::bind_front(add_path, &daemon));

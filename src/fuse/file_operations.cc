@@ -36,7 +36,9 @@ Task<Status> open(Request request, fuse_ino_t, fuse_file_info info) {
   co_await request.filesystem.size_refresher.take_back_false_size(request.inode);
   co_await pass_on_growth(request, *opening->handle);
   if ((info.flags & O_ACCMODE) != O_RDONLY) {
-    if (const Status admitted = opening->file.locks->check_open_to_writers(); !admitted) {
+    Status admitted = opening->handle->check_is_unprotected();
+    if (admitted) admitted = opening->file.locks->check_open_to_writers();
+    if (!admitted) {
       (void)co_await request.filesystem.files.close(*opening);
       co_return admitted;
     }

@@ -102,6 +102,8 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
                                                    .unnamed = name == no_name,
                                                    .user = request.user()});
   if ((info.flags & O_ACCMODE) != O_RDONLY) opening.handle->open_for_writing();
+  co_await request.filesystem.host.cap_watch().learn_of_new(created->attributes.id, file_id(parent),
+                                                            name != no_name);
   if (name != no_name)
     request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
   CO_TRY(co_await request.assign_to_caller(opening, program, info.flags));

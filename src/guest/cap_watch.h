@@ -1,9 +1,10 @@
-// Keeps each open image's Limiter in step with the caps on the LUN, which any host may change.
+// Keeps each open image's Limiter and quotas in step with the LUN, where any host may change them.
 // It reads them when an image is opened, and then only while that has requests.
 #pragma once
 
 #include "base/signal.h"
 #include "guest/activity.h"
+#include "guest/quotas.h"
 #include "machine/control.h"
 
 namespace atsfs {
@@ -12,21 +13,29 @@ class Host;
 
 class CapWatch {
  public:
-  CapWatch(Host& host, Runtime& runtime) : host_(host), stop_requested_(runtime) {}
+  CapWatch(Host& host, Runtime& runtime);
 
   Task<> run();  // until stop()
   void stop();
 
   // After a failure the caps stay as they were, and are read again once there are requests.
   Task<> learn(FileId file);
+  Task<> learn_of_new(FileId file, FileId directory, bool has_a_name);
+  Quotas& quotas() { return quotas_; }
   // The control socket's command. It changes the caps that are named, and answers with both.
   Task<Result<Json>> limit(Json request);
+  // Likewise for a directory's quota. It answers with that, and with what is used.
+  Task<Result<Json>> quota(Json request);
 
  private:
   Task<> look_around();
-  Task<Result<Caps>> read(FileId file);
+  Task<> learn_of_a_directorys_change();
+  Task<> inherit(FileId file, std::optional<Caps>& caps);
 
   Host& host_;
+  DirectoryPolicies policies_;
+  Quotas quotas_;
+  std::map<FileId, FileId> made_in_;  // of open files that were made with no name
   std::map<FileId, uint64_t> requests_seen_;
   // These outlast a close, or each opening would bring a new burst and lose the debt.
   std::map<FileId, std::shared_ptr<Activity::Meter>> lately_capped_;

@@ -228,6 +228,10 @@ bool Handle::is_held_for(Access access) const {
          find_other_reader(lease, context.registry, context.session.self());
 }
 
+Status Handle::check_is_unprotected() const {
+  return image_->lease_holder().basis().is_protected ? fail(file_is_protected()) : ok();
+}
+
 bool Handle::is_being_handed_here() const {
   const ImageContext& context = image_->context();
   return successor_of(image_->lease_holder().basis(), context) == context.session.self();

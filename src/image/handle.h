@@ -94,8 +94,9 @@ class Handle {
   Status begin_run();
   // Just after an open: some host has a lease of that kind, and has not ended.
   bool is_held_for(Access access) const;
-  bool is_being_handed_here() const;  // likewise: a handoff names this host
-  bool is_being_handed_over() const;  // or any
+  bool is_being_handed_here() const;    // likewise: a handoff names this host
+  Status check_is_unprotected() const;  // likewise
+  bool is_being_handed_over() const;    // or any
   // Its guest loses it, and lives on. So its close enters no ticket.
   void strand();
   // The guest has opened its disk again, and is no wiser than it was through `earlier`.

@@ -121,6 +121,8 @@ struct LeaseRecord {
   HostTag successor_host;
   uint32_t successor_until = 0;
 
+  bool is_protected = false;  // with Feature::policies: it can have no writer in the foreground
+
   bool operator==(const LeaseRecord&) const = default;
   // No host's own use of the lease changes what this says to it.
   Hold last_hold_by_other_than(HostTag host) const {
@@ -137,6 +139,7 @@ struct LeaseRecord {
     codec(self.ticket, self.good, self.good_since, self.links);
     codec(self.origin);
     codec(self.shared, self.successor_host, self.successor_until);
+    codec(self.is_protected);
   }
   bool is_valid(const Geometry& geometry) const {
     return geometry.has_slot(writer) && geometry.has_slot(successor) &&

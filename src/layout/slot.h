@@ -85,6 +85,7 @@ struct SlotRecord {
   std::array<uint8_t, 5> padding{};  // only versions before Feature::tickets use it
   // With Feature::initiator_names, the two fields of an Initiator (device/device.h).
   uint64_t initiator = 0, ports = 0;
+  bool is_forgotten = false;  // with Feature::policies: it has ended, and is no longer listed
 
   static void fields(auto& codec, auto& self) {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
@@ -94,6 +95,7 @@ struct SlotRecord {
     codec(self.bulletin.handed_off, self.padding);
     codec(self.bulletin.filled_end);
     codec(self.initiator, self.ports);
+    codec(self.is_forgotten);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

@@ -11,6 +11,10 @@ constexpr int read_attempts = 3;
 
 Error file_is_gone() { return {Code::stale, "the file has been deleted"}; }
 
+Error file_is_protected() {
+  return {Code::not_permitted, "the file is protected; 'atsfs unprotect' ends that"};
+}
+
 Error map_is_incomplete() {
   return {Code::damaged, "this file's map has lost entries; run 'atsfs check'"};
 }

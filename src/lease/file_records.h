@@ -22,6 +22,7 @@ Task<Result<FileRecords>> read_file(HostSession& session, FileId file);
 // Raises `reuse_count`: see image/views.h. For the writer, at any time.
 Task<Status> outdate_views(HostSession& session, FileId file);
 Error file_is_gone();
+Error file_is_protected();
 Error map_is_incomplete();
 
 inline bool is_generation(const LeaseRecord& lease, FileId file) {

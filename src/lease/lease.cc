@@ -113,6 +113,8 @@ Task<Result<Lease::Attempt>> Lease::attempt(Purpose purpose, const Claimant& cla
   CO_TRY(co_await claim_.update([&](LeaseRecord& next) -> Result<Decision> {
     if (!is_generation(next, file_)) return fail(file_is_gone());
     note_writers_end(next);
+    if (next.is_protected && purpose != Purpose::read && purpose != Purpose::tidy)
+      return fail(file_is_protected());
     const bool is_judged = purpose == Purpose::read || claim_.version() == judged;
     const auto found = find_obstacle(next, purpose, context_, claimant);
     const std::optional<Ruling> ruling = rule_on_bid(next, claimant);

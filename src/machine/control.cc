@@ -93,4 +93,12 @@ Result<uint64_t> file_at(const std::filesystem::path& path) {
   return status.st_ino;
 }
 
+Result<uint64_t> directory_at(const std::filesystem::path& path) {
+  struct stat status;
+  if (stat(path.c_str(), &status) != 0)
+    return fail_with_errno(Code::not_found, "{}", path.string());
+  if (!S_ISDIR(status.st_mode)) return fail(Code::invalid, "{} is not a directory", path.string());
+  return status.st_ino;
+}
+
 }  // namespace atsfs

@@ -43,5 +43,6 @@ Result<Json> call_through_restarts(const std::filesystem::path& path, Json reque
 
 // The inode number of a regular file, for FileId::from_inode_number().
 Result<uint64_t> file_at(const std::filesystem::path& path);
+Result<uint64_t> directory_at(const std::filesystem::path& path);  // likewise
 
 }  // namespace atsfs

@@ -370,6 +370,8 @@ Location Content::try_place(uint64_t begin, uint64_t end) {
   if (session_.is_fenced() || !map_->can_step(logical)) return {Location::Kind::needs_core};
   const PageRun pages = PageRun::around(begin, std::min(end, offset_of(logical + 1)) - begin);
   const Location found = locate(Intent::write, logical, end, pages);
+  const bool grows = found.needs_version() || found.is_hole();
+  if (grows && !context_.lets_grow(root().file)) return {Location::Kind::needs_core};
   if (found.needs_version()) return add_private_block(logical, Need::write, pages).value_or(found);
   if (!found.is_hole() || !map_->has_page(logical)) return found;
 
@@ -398,7 +400,9 @@ Task<Result<bool>> Content::fill_hole(uint64_t offset, Buffers from) {
     return map_->has_page(logical) && locate(Intent::write, logical).is_hole();
   };
   CO_TRY(co_await map_->prepare_step(logical));
-  const std::unique_ptr<Loan> loan = is_hole() ? context_.pool.lend() : nullptr;
+  const bool may_borrow =
+      is_hole() && context_.pool.would_lend() && context_.lets_grow(root().file);
+  const std::unique_ptr<Loan> loan = may_borrow ? context_.pool.lend() : nullptr;
   if (!loan) co_return false;
   CO_TRY(co_await loan->fill(io_.write(loan->block(), offset, from)));
 
@@ -419,6 +423,10 @@ Task<Result<Location>> Content::make_live(LogicalBlock logical, Need need, PageR
     if (!map_->can_step(logical)) CO_TRY(co_await map_->prepare_step(logical));
     const Location found = locate(Intent::write, logical, 0, pages);
     if (found.needs_no_space()) co_return found;
+    if (!context_.lets_grow(root().file)) {
+      CO_TRY(co_await context_.growth_gate->wait_for_room(root().file, 1));
+      continue;
+    }
     if (found.needs_version()) co_return add_private_block(logical, need, pages);
     if (found.is_discarded()) {
       CO_TRY(co_await discards_.revive({logical, found.block, found.plane}));

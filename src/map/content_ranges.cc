@@ -18,6 +18,8 @@ Task<Status> Content::reserve(uint64_t offset, uint64_t length, bool keep_size) 
   const LogicalBlock first = block_at(offset), end = block_after(offset + length);
   part_discards_.forget(first, end);
   const uint32_t held = root().live_blocks + root().discarded_blocks;
+  if (context_.growth_gate && end - first > held)
+    CO_TRY(co_await context_.growth_gate->wait_for_room(root().file, end - first - held));
   if (end - first > held + blocks_between_yields) {
     // Rather than fill the volume, and pause every growing guest, only to fail.
     const Duration deadline = context_.deadline(session_.patience());

@@ -4,6 +4,7 @@
 #include "lease/context.h"
 #include "map/block_map.h"
 #include "map/fair_share.h"
+#include "map/growth_gate.h"
 #include "map/patch_window.h"
 #include "space/pool.h"
 
@@ -32,7 +33,10 @@ struct ImageContext : LeaseContext {
   bool records_times = false;    // see names/attributes.h
   bool keeps_snapshots = false;  // see MountOptions
   bool is_hurried = false;       // see Volume::hurry()
+  GrowthGate* growth_gate = nullptr;
   uint64_t first_writes = 0, blocks_freed = 0;
+
+  bool lets_grow(FileId file) { return !growth_gate || growth_gate->take(file); }
 };
 
 }  // namespace atsfs

@@ -102,6 +102,10 @@ NameChanges::Outcome NameChanges::try_rename(Attempt& attempt, FileId from_direc
     if (move.mode == RenameMode::no_replace) co_return fail(name_is_taken());
     co_return Tried::done;
   }
+  if (session_.has(Feature::policies) && move.kind == FileKind::regular) {
+    const Result<FileRecords> records = co_await read_file(session_, move.file);
+    if (records && records->lease.is_protected) co_return fail(file_is_protected());
+  }
   if (from_directory != move.directory) {
     attempt.changed_directories.push_back(from_directory);
     if (move.kind == FileKind::directory) {

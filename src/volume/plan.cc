@@ -8,8 +8,7 @@
 namespace atsfs {
 namespace {
 
-constexpr uint64_t default_growth = 16;
-constexpr uint64_t max_default_bytes = PiB;
+constexpr uint64_t growth_of_a_small_volume = 16;
 constexpr uint64_t max_region_count = 1 << 24;  // format writes a sector for each: 8 GiB
 constexpr uint32_t min_data_blocks = 4;
 
@@ -37,8 +36,8 @@ Result<Shape> choose_shape(const FormatOptions& options, uint64_t lun_bytes) {
                 format_size(wanted * block_bytes),
                 format_size(divide_up(wanted, max_region_count) * block_bytes));
   }
-  uint64_t limit = options.max_bytes ? options.max_bytes
-                                     : std::min(default_growth * lun_bytes, max_default_bytes);
+  const uint64_t default_limit = lun_bytes < TiB ? growth_of_a_small_volume * lun_bytes : PiB;
+  uint64_t limit = options.max_bytes ? options.max_bytes : default_limit;
   limit = std::min(std::max(limit / block_bytes, blocks), max_blocks);
   shape.max_regions =
       uint32_t(std::clamp<uint64_t>(limit / shape.region_blocks, 1, max_region_count));

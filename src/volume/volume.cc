@@ -16,6 +16,7 @@
 #include "volume/checkpointer.h"
 #include "volume/drain_verdict.h"
 #include "volume/grow.h"
+#include "volume/policies.h"
 #include "volume/replay.h"
 #include "volume/snapshots.h"
 #include "volume/sweeper.h"
@@ -48,6 +49,7 @@ struct Volume::Parts {
         adoption(context, images, locks, directories, options.inherited_files) {
     context.records_times = options.records_times;
     context.keeps_snapshots = options.keeps_snapshots;
+    context.growth_gate = options.growth_gate;
     uses_the_settings_note = options.uses_the_settings_note;
     context.check_name =
         std::bind_front(check_keeps_its_name, std::ref(session), std::ref(directories));
@@ -290,6 +292,16 @@ Task<Result<std::string>> Volume::path_of(FileId file) {
   co_return path;
 }
 
+Task<Status> Volume::publish(FileId file) {
+  const std::shared_ptr<Image> image = parts_->images.find(file);
+  if (!image || !image->is_writer()) co_return ok();
+  co_return co_await image->publish();
+}
+
+Task<Status> Volume::set_protected(FileId file, bool on) {
+  return set_protection(parts_->session, parts_->registry, file, on);
+}
+
 Task<Result<std::unique_ptr<Handle>>> Volume::open(FileId file) {
   return parts_->images.open(file);
 }
@@ -378,15 +390,17 @@ Task<Result<std::vector<std::string>>> Volume::list_xattrs(FileId file) {
 Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
                                CommitNote* note, Caller caller) {
   auto edit = [value = std::move(value)](const std::string&) { return value; };
-  return parts_->attributes.edit_xattr(file, std::move(name), std::move(edit), mode, note,
-                                       std::move(caller));
+  CO_TRY(co_await announce_policy(parts_->session, parts_->attributes, file, name));
+  co_return co_await parts_->attributes.edit_xattr(file, std::move(name), std::move(edit), mode,
+                                                   note, std::move(caller));
 }
 
 Task<Status> Volume::edit_xattr(
     FileId file, std::string name,
     std::function<std::optional<std::string>(const std::string&)> edit) {
-  return parts_->attributes.edit_xattr(file, std::move(name), std::move(edit), XattrMode::any,
-                                       nullptr, {});
+  CO_TRY(co_await announce_policy(parts_->session, parts_->attributes, file, name));
+  co_return co_await parts_->attributes.edit_xattr(file, std::move(name), std::move(edit),
+                                                   XattrMode::any, nullptr, {});
 }
 
 Task<Status> Volume::remove_xattr(FileId file, std::string name, CommitNote* note, Caller caller) {
@@ -452,6 +466,10 @@ Task<Result<Duration>> Volume::time_to_outwait_writer(FileId file) {
 Task<Status> Volume::outwait_earlier_lives() { return parts_->membership.outwait_earlier_lives(); }
 
 Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(std::move(host)); }
+
+Task<Status> Volume::forget(std::string host) {
+  return forget_host(parts_->session, parts_->registry, std::move(host));
+}
 
 // It raises the version of sector 0, which would hide that this has gone back.
 Task<Result<uint64_t>> Volume::grow() {

@@ -27,6 +27,7 @@ class LastingMemory;
 struct CommitNote;
 class FileLocks;
 class Snapshots;
+class GrowthGate;
 
 struct MountOptions {
   std::string host_name;  // at most 63 bytes
@@ -50,6 +51,7 @@ struct MountOptions {
   Features known_features = Features::of_this_program();
   // What this host's incarnations leave to each other. It outlives the Volume.
   LastingMemory* memory = nullptr;
+  GrowthGate* growth_gate = nullptr;  // likewise
   // The files that a killed daemon had open. What it held of them is adopted: see adoption.h.
   std::vector<InheritedFile> inherited_files;
   // What that daemon last gave to `save_outline`, as it did with each heartbeat. See attach.h.
@@ -130,6 +132,10 @@ class Volume {
   Task<Result<std::vector<DirectoryEntry>>> list(FileId directory);  // without "." and ".."
   Task<Result<FileId>> parent(FileId file);
   Task<Result<std::string>> path_of(FileId file);  // for people
+  // Lets every host see how far this one has grown the file.
+  Task<Status> publish(FileId file);
+  // No host can write, replace, rename or delete a protected file. Code::busy if one is writing it.
+  Task<Status> set_protected(FileId file, bool on);
 
   Task<Result<std::unique_ptr<Handle>>> open(FileId file);
   // A suspended handle, from the token of an earlier incarnation of this host. No I/O.
@@ -194,6 +200,8 @@ class Volume {
   Task<Status> outwait_earlier_lives();
   // Takes `host` over now, stale or not, and returns once it has been recovered.
   Task<Status> evict(std::string host);
+  // For a host that has been taken over, and will not be back: it counts as having left.
+  Task<Status> forget(std::string host);
   // Takes in an enlarged LUN, and returns the bytes gained.
   Task<Result<uint64_t>> grow();
   Task<Status> record_drain_verdict(std::string model, bool drains);  // see drain_verdict.h

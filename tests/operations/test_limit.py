@@ -41,7 +41,7 @@ class Mounted(contextlib.ExitStack):
 class Exported(contextlib.ExitStack):
     def __init__(self, lab, image):
         super().__init__()
-        socket = image.parent.with_name(f"{image.name}.socket")
+        socket = lab.directory / f"{image.name}.socket"
         lab.atsfs("export", image, "--socket", socket)
         guest = relay.Relay(str(socket), 120, incoming=False, sealed=True)
         self.callback(guest.end)
@@ -50,7 +50,7 @@ class Exported(contextlib.ExitStack):
 
 class ExportedAsFile(Mounted):
     def __init__(self, lab, image):
-        file = image.parent.with_name(f"{image.name}.file")
+        file = lab.directory / f"{image.name}.file"
         lab.atsfs("export", image, "--file", file)
         super().__init__(lab, file)
 

@@ -102,10 +102,12 @@ def prepare(name: str, domain: Element) -> None:
     note = take_note(name)
     leave_note(name, objection="")
     for disk, image in written_images(domain).items():
+        answer = can_migrate(image, "--from-any")
+        if answer.get("is_drained"):
+            sys.exit(f"{image}: this host is drained, and takes no guests; 'atsfs host undrain' ends that")
         if "event" not in note:  # a boot, or a revert, in which libvirt puts back the disk too
             complaint_of("handoff", image, "--here", "--unchecked")
             continue
-        answer = can_migrate(image, "--from-any")
         if objection := vouch(note["event"], note["mark"] and Mark(**note["mark"]), disk, image, answer):
             may_be_a_boot = note["event"] == "migrate" and answer["volume"] and not answer["can_migrate"]
             if not may_be_a_boot:

@@ -113,7 +113,7 @@ struct Render {
             FIELD(bulletin),        FIELD(version),   FIELD(known_features),
             FIELD(features_in_use), FIELD(mute),      FIELD(is_joining),
             FIELD(padding),         FIELD(paths),     FIELD(cost_a_host),
-            FIELD(initiator),       FIELD(ports)};
+            FIELD(initiator),       FIELD(ports),     FIELD(is_forgotten)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),
@@ -166,7 +166,8 @@ struct Render {
             FIELD(origin),
             FIELD(shared),
             FIELD(successor_host),
-            FIELD(successor_until)};
+            FIELD(successor_until),
+            FIELD(is_protected)};
   }
   static Json of(const InodeRecord& record) {
     return {FIELD(generation),     FIELD(kind),     FIELD(linked),  FIELD(parent),

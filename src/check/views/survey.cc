@@ -227,7 +227,7 @@ Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
     survey.used_blocks += slot->bulletin.used;
     if (slot->is_reusable()) {
       survey.free_slots += !is_rescue;
-      if (is_rescue || slot->state == SlotState::empty) continue;
+      if (is_rescue || slot->state == SlotState::empty || slot->is_forgotten) continue;
     } else {
       survey.held_blocks += slot->bulletin.held_blocks;
       survey.pending_frees += slot->bulletin.pending_frees;

@@ -1,6 +1,7 @@
 #include <climits>
 
 #include "cli/command.h"
+#include "cli/drained.h"
 #include "cli/report.h"
 #include "machine/control.h"
 #include "machine/mount_table.h"
@@ -20,7 +21,12 @@ Status ask_daemon(const Options& options) {
   ASSIGN(request["inode"], file_at(options.image));
   if (options.is_from_any || !options.source.empty()) request["from"] = options.source;
   TRY(call_through_restarts(options.image, request));
-  return ok();
+  if (options.source.empty()) return ok();
+  ASSIGN(const Json state, call_through_restarts(options.image, {{"command", "state"}}));
+  ASSIGN(const MountEntry mount, find_mount(options.image));
+  const std::string host = state.value("host", "");
+  const bool is_refused = host != options.source && is_drained(mount.mountpoint, host);
+  return is_refused ? fail(host_is_drained(host)) : ok();
 }
 
 // What a manager needs besides the verdict. A daemon that is fenced, or older, tells only some.
@@ -33,6 +39,7 @@ Result<Json> describe(const std::string& image) {
   facts.update({{"volume", state.value("volume", "")},
                 {"host", state.value("host", "")},
                 {"mountpoint", mount.mountpoint.string()},
+                {"is_drained", is_drained(mount.mountpoint, state.value("host", ""))},
                 {"control_socket", mount.control_socket().string()},
                 {"inode", inode}});
   return facts;
@@ -87,7 +94,7 @@ Result<int> run(Options options) {
     OrderedJson json{{"can_migrate", verdict.has_value()},
                      {"problem", text_or_null(verdict ? "" : verdict.error().message)}};
     for (const char* key : {"volume", "host", "mountpoint", "control_socket", "inode", "path",
-                            "guests", "vouched_for"})
+                            "guests", "vouched_for", "is_drained"})
       json[key] = facts[key];
     print_json(json);
     return verdict ? 0 : 1;

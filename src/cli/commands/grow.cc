@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/report.h"
 #include "cli/target.h"
 #include "device/kernel/resize.h"
 
@@ -26,10 +27,22 @@ Result<int> grow_volume(const std::string& target) {
   return report(gained_bytes);
 }
 
+Task<Result<int>> require_whole_lun(const check::Reader& reader) {
+  const Geometry& geometry = reader.geometry();
+  const uint64_t end = geometry.end().value, sectors = reader.device().info().sectors;
+  const uint64_t unused = (sectors - std::min(sectors, end)) * sector_bytes;
+  if (geometry.regions < geometry.max_regions || unused < geometry.region_blocks * block_bytes)
+    co_return 0;
+  co_return fail(Code::too_large,
+                 "{} of the LUN stay unused: the volume has reached the {} that it "
+                 "was formatted to allow",
+                 format_size(unused), format_size(geometry.data_blocks() * block_bytes));
+}
+
 Result<int> run(const std::string& argument) {
   TRY(grow_volume(argument));
   ASSIGN(const Target target, resolve_target(argument));
-  if (!is_kernel_device(target.url)) return 0;
+  if (!is_kernel_device(target.url)) return report_on(argument, require_whole_lun);
   if (const Status told = tell_kernel_of_growth(target.url); !told) {
     return fail(told.error().code,
                 "{} keeps its old size: {}. Run this again once every path and multipathd work",
@@ -37,7 +50,7 @@ Result<int> run(const std::string& argument) {
   }
   say("{} has the LUN's size. Run this on every other host that uses a kernel device.\n",
       target.url);
-  return 0;
+  return report_on(argument, require_whole_lun);
 }
 
 Action define(CLI::App& app) {

@@ -34,8 +34,9 @@ Result<Cap> parse_bytes(std::string_view text) {
 }
 
 Result<int> run(const Options& options) {
-  ASSIGN(const uint64_t inode, file_at(options.image));
-  Json request{{"command", "limit"}, {"inode", inode}};
+  const Result<uint64_t> directory = directory_at(options.image);
+  ASSIGN(const uint64_t inode, directory ? directory : file_at(options.image));
+  Json request{{"command", "limit"}, {"inode", inode}, {"is_directory", directory.has_value()}};
   if (options.requests) request["iops"] = *options.requests;
   if (options.bytes) request["bandwidth"] = *options.bytes;
   ASSIGN(const Json answer, call_through_restarts(options.image, request));
@@ -45,7 +46,8 @@ Result<int> run(const Options& options) {
   if (options.json) {
     print_json(caps_to_json(caps));
   } else if (caps) {
-    say("{} is limited to {}.\n", options.image, describe_caps(caps));
+    say("{}{} is limited to {}.\n", directory ? "Each file in " : "", options.image,
+        describe_caps(caps));
   } else {
     say("{} has no limit.\n", options.image);
   }
@@ -54,7 +56,9 @@ Result<int> run(const Options& options) {
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("IMAGE", options->image, "A file on a mounted volume")->required();
+  app.add_option("IMAGE", options->image,
+                 "A file on a mounted volume, or a directory for each file beneath it")
+      ->required();
   add_parsed(app, "--iops", options->requests, parse_requests, "Requests a second, or 0 or off")
       ->type_name("N");
   add_parsed(app, "--bandwidth", options->bytes, parse_bytes, "Bytes a second, or 0 or off")

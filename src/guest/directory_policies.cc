@@ -1,0 +1,97 @@
+#include "guest/directory_policies.h"
+
+#include <charconv>
+
+#include "base/task_group.h"
+#include "layout/policy.h"
+
+namespace atsfs {
+namespace {
+
+constexpr Duration freshness = 2s;
+constexpr size_t max_depth = 2048;  // renames that overtake a walk can lead it in a circle
+
+Task<Result<std::string>> xattr_or_nothing(Volume& volume, FileId file, const char* name) {
+  const Result<std::string> text = co_await volume.get_xattr(file, name);
+  co_return failed_with(text, Code::no_attribute) ? std::string() : text;
+}
+
+template <typename T>
+Task<Status> read_into(T& value, Task<Result<T>> reading) {
+  CO_ASSIGN(value, co_await std::move(reading));
+  co_return ok();
+}
+
+}  // namespace
+
+Task<Result<Caps>> read_caps(Volume& volume, FileId file) {
+  CO_ASSIGN(const std::string text, co_await xattr_or_nothing(volume, file, caps_xattr));
+  co_return decode_caps(text);
+}
+
+Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory) {
+  CO_ASSIGN(const std::string text, co_await xattr_or_nothing(volume, directory, quota_xattr));
+  uint64_t bytes = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), bytes);
+  co_return end == text.data() + text.size() ? bytes : 0;
+}
+
+Caps with_inherited(Caps own, Caps inherited) {
+  return {own.requests ? own.requests : inherited.requests,
+          own.bytes ? own.bytes : inherited.bytes};
+}
+
+bool DirectoryPolicies::is_fresh(Instant read_at) const {
+  return runtime_.now() < read_at + freshness;
+}
+
+void DirectoryPolicies::forget_all() {
+  had_none_at_.reset();
+  directories_.clear();
+}
+
+void DirectoryPolicies::forget_old() {
+  std::erase_if(directories_, [this](const auto& each) { return !is_fresh(each.second.read_at); });
+}
+
+Task<Result<bool>> DirectoryPolicies::has_any(Volume& volume) {
+  if (has_any_ || (had_none_at_ && is_fresh(*had_none_at_))) co_return has_any_;
+  const Instant asked_at = runtime_.now();
+  CO_ASSIGN(const std::string mark,
+            co_await xattr_or_nothing(volume, root_directory, policies_xattr));
+  has_any_ |= !mark.empty();
+  had_none_at_ = asked_at;
+  co_return has_any_;
+}
+
+Task<Result<DirectoryPolicies::Directory>> DirectoryPolicies::read(Volume& volume,
+                                                                   FileId directory) {
+  const auto known = directories_.find(directory);
+  if (known != directories_.end() && is_fresh(known->second.read_at)) co_return known->second;
+  Directory found{.read_at = runtime_.now()};
+  TaskGroup reads(runtime_);
+  if (directory != root_directory) reads.spawn(read_into(found.parent, volume.parent(directory)));
+  reads.spawn(read_into(found.caps, read_caps(volume, directory)));
+  reads.spawn(read_into(found.quota, read_quota(volume, directory)));
+  CO_TRY(co_await reads.join());
+  directories_[directory] = found;
+  co_return found;
+}
+
+Task<Result<Inherited>> DirectoryPolicies::of(Volume& volume, FileId file, FileId made_in) {
+  Inherited inherited;
+  CO_ASSIGN(const bool is_worth_a_walk, co_await has_any(volume));
+  if (!is_worth_a_walk || file == root_directory) co_return inherited;
+  CO_ASSIGN(FileId next, co_await volume.parent(file));
+  if (next == root_directory) next = made_in;
+  for (size_t depth = 0; depth < max_depth; ++depth) {
+    CO_ASSIGN(const Directory directory, co_await read(volume, next));
+    inherited.caps = with_inherited(inherited.caps, directory.caps);
+    if (directory.quota != 0) inherited.quotas.push_back({next, directory.quota});
+    if (next == root_directory) break;
+    next = directory.parent;
+  }
+  co_return inherited;
+}
+
+}  // namespace atsfs

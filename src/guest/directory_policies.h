@@ -1,0 +1,54 @@
+// What a file inherits from the directories above it. An answer is at most two seconds old.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "layout/caps.h"
+#include "volume/volume.h"
+
+namespace atsfs {
+
+struct Quota {
+  FileId directory;
+  uint64_t bytes = 0;
+};
+
+struct Inherited {
+  Caps caps;  // each from the nearest directory that has one
+  std::vector<Quota> quotas;
+};
+
+// What a file or a directory has of its own. 0 is none.
+Task<Result<Caps>> read_caps(Volume& volume, FileId file);
+Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory);
+Caps with_inherited(Caps own, Caps inherited);
+
+class DirectoryPolicies {
+ public:
+  explicit DirectoryPolicies(Runtime& runtime) : runtime_(runtime) {}
+
+  // A file with no name counts as lying in `made_in`.
+  Task<Result<Inherited>> of(Volume& volume, FileId file, FileId made_in = root_directory);
+  void forget_all();
+  void forget_old();
+
+ private:
+  struct Directory {
+    Instant read_at;
+    FileId parent;
+    Caps caps;
+    uint64_t quota = 0;
+  };
+
+  bool is_fresh(Instant read_at) const;
+  Task<Result<bool>> has_any(Volume& volume);
+  Task<Result<Directory>> read(Volume& volume, FileId directory);
+
+  Runtime& runtime_;
+  bool has_any_ = false;
+  std::optional<Instant> had_none_at_;
+  std::map<FileId, Directory> directories_;
+};
+
+}  // namespace atsfs

@@ -1,0 +1,164 @@
+#include "guest/quotas.h"
+
+#include <algorithm>
+
+namespace atsfs {
+namespace {
+
+// In blocks. The least is also what a host has before its first count.
+constexpr uint64_t least_credit = 16, most_credit = 1024;
+constexpr uint64_t no_limit = UINT64_MAX / block_bytes;
+constexpr uint64_t credits_in_the_room = 4;
+constexpr size_t parallel_files = 32;
+// Refused guests ask again and again, and must not keep the array busy with counts.
+constexpr int rest_per_count = 4;
+constexpr Duration shortest_rest = 100ms, longest_rest = 5s;
+
+// What has gone meanwhile, or is damaged, counts as empty, and must not stop its neighbours.
+bool counts_as_empty(const Error& error) {
+  return error.code == Code::stale || error.code == Code::not_found || error.code == Code::damaged;
+}
+
+Task<Status> add_space_of(Volume& volume, FileId file, uint64_t& bytes) {
+  const Result<Attributes> found = co_await volume.attributes(file);
+  if (found) bytes += found->allocated_bytes;
+  co_return found || counts_as_empty(found.error()) ? ok() : fail(found.error());
+}
+
+Task<Status> add_files_beneath(Volume& volume, FileId top, std::set<FileId>& files) {
+  std::set<FileId> seen{top};
+  for (std::vector<FileId> unlisted{top}; !unlisted.empty();) {
+    const FileId directory = unlisted.back();
+    unlisted.pop_back();
+    const auto entries = co_await volume.list(directory);
+    if (!entries && counts_as_empty(entries.error())) continue;
+    CO_TRY(entries);
+    for (const DirectoryEntry& entry : *entries) {
+      if (entry.kind == FileKind::regular) {
+        files.insert(entry.id);
+      } else if (seen.insert(entry.id).second) {
+        unlisted.push_back(entry.id);
+      }
+    }
+  }
+  co_return ok();
+}
+
+}  // namespace
+
+void Quotas::assign(FileId file, const std::vector<Quota>& quotas) {
+  directories_.erase(file);
+  for (const Quota& quota : quotas) {
+    directories_[file].push_back(quota.directory);
+    const uint64_t limit = quota.bytes / block_bytes;
+    const auto [found, is_new] = accounts_.try_emplace(quota.directory);
+    Account& account = found->second;
+    if (!is_new && account.limit == limit) continue;
+    account.limit = limit;
+    account.credit = std::min({is_new ? limit : account.credit, limit, least_credit});
+    account.low = least_credit;
+  }
+}
+
+void Quotas::keep_only(const std::function<bool(FileId)>& is_open) {
+  std::erase_if(directories_, [&](const auto& each) { return !is_open(each.first); });
+}
+
+Task<> Quotas::stop() {
+  stopping_ = true;
+  counted_.notify_all();
+  (void)co_await counting_.join();
+}
+
+bool Quotas::take(FileId file) {
+  const auto found = directories_.find(file);
+  if (found == directories_.end()) return true;
+  auto has_credit = [this](FileId directory) { return accounts_.at(directory).credit > 0; };
+  if (!std::ranges::all_of(found->second, has_credit)) return false;
+  for (const FileId directory : found->second) {
+    Account& account = accounts_.at(directory);
+    --account.credit;
+    ++account.taken;
+    account.grown.insert(file);
+    if (account.credit <= account.low) begin_count(directory, account);
+  }
+  return true;
+}
+
+Task<Status> Quotas::wait_for_room(FileId file, uint64_t blocks) {
+  const auto found = directories_.find(file);
+  if (found == directories_.end()) co_return ok();
+  const std::vector<FileId> directories = found->second;
+  waiters_.insert(file);
+  for (const FileId directory : directories) CO_TRY(co_await wait_for_room_in(directory, blocks));
+  co_return ok();
+}
+
+Task<Status> Quotas::wait_for_room_in(FileId directory, uint64_t blocks) {
+  Account& account = accounts_.at(directory);
+  for (const uint64_t earlier = account.begun; account.ended <= earlier;) {
+    if (account.credit >= blocks) co_return ok();
+    if (stopping_) co_return fail(Code::not_ready, "the daemon is stopping");
+    begin_count(directory, account);
+    co_await counted_.wait();
+  }
+  CO_ASSIGN(const uint64_t room, Result<uint64_t>(account.room));
+  if (room >= blocks) co_return ok();
+  const std::shared_ptr<Volume> volume = volume_();
+  const Result<std::string> path = co_await volume->path_of(directory);
+  co_return fail(Code::no_space, "the quota of {} on {}/ leaves no room; see 'atsfs quota'",
+                 format_size(account.limit * block_bytes), path.value_or("?"));
+}
+
+void Quotas::begin_count(FileId directory, Account& account) {
+  if (stopping_ || account.begun != account.ended) return;
+  ++account.begun;
+  counting_.spawn(count(directory, account));
+}
+
+Task<> Quotas::count(FileId directory, Account& account) {
+  co_await runtime_.yield();  // take() is called in the middle of a step
+  while (!stopping_ && runtime_.now() < account.rests_until)
+    co_await counted_.wait_for(account.rests_until - runtime_.now());
+  const Instant began = runtime_.now();
+  const uint64_t taken_before = account.taken;
+  const std::shared_ptr<Volume> volume = volume_();
+  const std::set<FileId> grown = std::exchange(account.grown, {});
+  for (const FileId file : grown) (void)co_await volume->publish(file);
+  const Result<uint64_t> used = co_await usage(directory);
+  if (const Result<uint64_t> quota = co_await read_quota(*volume, directory))
+    account.limit = *quota != 0 ? *quota / block_bytes : no_limit;
+
+  account.room = used ? account.limit - std::min(account.limit, *used / block_bytes) : used;
+  if (const uint64_t room = account.room.value_or(0); room > 0) {
+    const uint64_t credit =
+        std::min(room, std::clamp(room / credits_in_the_room, least_credit, most_credit));
+    account.credit = credit - std::min(credit, account.taken - taken_before);
+    account.low = credit / 2;
+  } else {
+    if (used) account.credit = 0;
+    const Duration rest = rest_per_count * (runtime_.now() - began);
+    account.rests_until = runtime_.now() + std::clamp(rest, shortest_rest, longest_rest);
+  }
+  ++account.ended;
+  counted_.notify_all();
+}
+
+Task<Result<uint64_t>> Quotas::usage(FileId directory) {
+  const std::shared_ptr<Volume> volume = volume_();
+  std::set<FileId> files;
+  for (const auto& [file, directories] : directories_) {
+    if (std::ranges::count(directories, directory) > 0) files.insert(file);
+  }
+  CO_TRY(co_await add_files_beneath(*volume, directory, files));
+  uint64_t bytes = 0;
+  TaskGroup reads(runtime_);
+  for (const FileId file : files) {
+    co_await reads.wait_until_fewer_than(parallel_files);
+    reads.spawn(add_space_of(*volume, file, bytes));
+  }
+  CO_TRY(co_await reads.join());
+  co_return bytes;
+}
+
+}  // namespace atsfs

@@ -1,0 +1,64 @@
+// Holds files to their directories' quotas. See journal/quotas.md.
+//
+// Nothing is charged on the LUN. A host counts what a directory uses, gives itself a credit out of
+// what is left, and counts again in the background when half of that is spent.
+//
+// Invariants:
+// - Only a count that began after a request came can refuse it.
+// - A host publishes its growth before it counts. So peers miss at most one credit of it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/signal.h"
+#include "base/task_group.h"
+#include "guest/directory_policies.h"
+#include "map/growth_gate.h"
+
+namespace atsfs {
+
+class Quotas final : public GrowthGate {
+ public:
+  using PresentVolume = std::function<std::shared_ptr<Volume>()>;
+
+  Quotas(Runtime& runtime, PresentVolume volume)
+      : runtime_(runtime), volume_(std::move(volume)), counting_(runtime), counted_(runtime) {}
+
+  void assign(FileId file, const std::vector<Quota>& quotas);
+  void keep_only(const std::function<bool(FileId)>& is_open);
+  std::set<FileId> take_waiters() { return std::exchange(waiters_, {}); }  // since the last call
+  Task<> stop();  // waits for the counts that are running
+
+  bool take(FileId file) override;
+  Task<Status> wait_for_room(FileId file, uint64_t blocks) override;
+
+  // In bytes: the files beneath it with their snapshots, and those with no name on this host.
+  Task<Result<uint64_t>> usage(FileId directory);
+
+ private:
+  struct Account {
+    uint64_t limit = 0;             // in blocks, like the rest
+    uint64_t credit = 0, low = 0;   // it is counted again once `credit` is down to `low`
+    uint64_t taken = 0;             // ever
+    uint64_t begun = 0, ended = 0;  // counts
+    Result<uint64_t> room = 0;      // by the last
+    Instant rests_until;            // after one that found no room
+    std::set<FileId> grown;         // since the last began
+  };
+
+  void begin_count(FileId directory, Account& account);
+  Task<> count(FileId directory, Account& account);
+  Task<Status> wait_for_room_in(FileId directory, uint64_t blocks);
+
+  Runtime& runtime_;
+  PresentVolume volume_;
+  std::map<FileId, Account> accounts_;                 // by directory; none is ever removed
+  std::map<FileId, std::vector<FileId>> directories_;  // of each open file that has a quota
+  std::set<FileId> waiters_;
+  bool stopping_ = false;
+  TaskGroup counting_;
+  Signal counted_;
+};
+
+}  // namespace atsfs

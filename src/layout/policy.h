@@ -1,0 +1,13 @@
+// What a directory lays down for all files beneath it: a quota, and caps (see caps.h). Both are
+// extended attributes that only root can set.
+#pragma once
+
+namespace atsfs {
+
+inline constexpr const char* quota_xattr = "trusted.atsfs.quota";  // bytes, in decimal
+// The root directory has this before any directory has a policy. Until then no host looks for one.
+inline constexpr const char* policies_xattr = "trusted.atsfs.policies";
+// With a host's name after it, the root directory has this while that host is drained.
+inline constexpr const char* drained_xattr = "trusted.drained.";
+
+}  // namespace atsfs

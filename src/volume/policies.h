@@ -1,0 +1,17 @@
+// What an operator lays down for files, directories and hosts.
+#pragma once
+
+#include "names/attributes.h"
+
+namespace atsfs {
+
+// The mark is in the lease, so the compare-and-write that would make a writer also refuses it.
+Task<Status> set_protection(HostSession& session, Registry& registry, FileId file, bool on);
+
+// Before the attribute `name` of `file` is set. See layout/policy.h.
+Task<Status> announce_policy(HostSession& session, FileAttributes& attributes, FileId file,
+                             std::string name);
+
+Task<Status> forget_host(HostSession& session, Registry& registry, std::string name);
+
+}  // namespace atsfs
