@@ -149,7 +149,7 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
   lacks_its_arrival_ = false;
   if (!looked && record_.state == connected) refuse(looked.error());
   save();
-  co_await hear_source(is_new && is_incoming);
+  co_await hear_source(is_incoming);
   if (is_new && hold_) co_await report_no_cache_if_true();
 }
 
@@ -175,7 +175,8 @@ Task<> ImageDisk::disconnect() {
   co_await catching_up_.wait_until_fewer_than(1);
   if (hold_ && record_.is_holding()) {
     // Or the same guest could come back, as one that had flushed.
-    if (const Status ended = co_await end_tenure(); !ended) refuse(ended.error());
+    const Status settled = co_await settle_writes();
+    settled ? end_tenure() : refuse(settled.error());
   }
   co_await close();
   if (record_.token) record_.token->has_handed_over = true;
@@ -296,7 +297,13 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings, bool is_migrati
     co_return true;
   }
   Code code = status.error().code;
+  // A stall that ends in a fence, and then the rejoin, would each use up the patience for the next.
+  const Instant now = host_.loop().now();
+  if (claim_met_a_fence_ != (code == Code::fenced)) fence_came_or_went_ = now;
+  claim_met_a_fence_ = code == Code::fenced;
+  waited = std::min(waited, now - fence_came_or_went_);
   if (leaving_ || waited < patience_for(code, record_.options) + for_a_takeover) co_return false;
+  if (claim_met_a_fence_ && record_.options.holds) co_return false;
   if (code == Code::fenced) {
     die(status.error());
   } else if (code == Code::superseded && !has_run_here) {
@@ -363,18 +370,43 @@ Task<Disk::Stop> ImageDisk::pause() {
 // If the guest no longer holds the image, the last daemon died in here, and we do the rest.
 Task<Disk::Stop> ImageDisk::hand_over() {
   co_await catching_up_.wait_until_fewer_than(1);
-  if (!record_.token || record_.fails_requests()) co_return std::nullopt;
-  Instant started = host_.loop().now();
-  Task<Status> ending = record_.is_holding() ? end_tenure() : open();
-  Status status = co_await ending;
+  const Instant started = host_.loop().now();
+  const bool was_holding = record_.is_holding();
+  while (record_.is_holding()) {
+    co_await await_resume();
+    if (record_.fails_requests()) co_return std::nullopt;
+    const Status settled = co_await settle_writes();
+    if (!settled) die(settled.error());
+    if (!settled && leaving_) co_return std::nullopt;
+    if (record_.state == serving) end_tenure();
+  }
+  if (record_.state != released) co_return std::nullopt;
+  Status status;
+  if (!was_holding) status = co_await open();
   if (status) status = co_await release_patiently();
-  if (!status) {
+  // Its writes are safe. After the takeover its ticket is still the latest, for either side to
+  // show.
+  const bool is_left_to_a_takeover = failed_with(status, Code::fenced);
+  if (!status && !is_left_to_a_takeover) {
     die(status.error());
     co_return std::nullopt;
   }
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
   co_return ticket_in(*record_.token);
+}
+
+// QEMU completes a migration whatever we answer, and its target would be refused.
+Task<> ImageDisk::await_resume() {
+  look_around();
+  if (!may_be_resumed()) co_return;
+  spdlog::warn("{}: its switchover waits for 'atsfs resume'", name());
+  const Instant deadline = host_.loop().now() + record_.options.wait;
+  while (may_be_resumed() && !leaving_ && is_alive(record_.guest) &&
+         (record_.options.holds || host_.loop().now() < deadline)) {
+    co_await hold_may_end_.wait();
+  }
+  co_await catching_up_.wait_until_fewer_than(1);
 }
 
 // QEMU waits for us meanwhile, so the target does not begin its own wait for the lease.
@@ -391,18 +423,21 @@ Task<Status> ImageDisk::release_patiently() {
 }
 
 // QEMU sends no flush at a switchover, and the next host could not vouch for our writes.
-Task<Status> ImageDisk::end_tenure() {
+Task<Status> ImageDisk::settle_writes() {
   if (has_unflushed_writes()) CO_TRY(co_await sync());
   // An earlier holder may have removed it, or the guest have switched while it awaited a resume.
   if (record_.writes_through && !note_.is_set() && !is_read_only() && !record_.is_dead()) {
     CO_TRY(co_await note_.write(host_.volume(), true));
   }
   (void)co_await host_.link_watch().note_stop(hold_->handle());
+  co_return ok();
+}
+
+void ImageDisk::end_tenure() {
   hold_->handle().hand_over();
   record_.token = hold_->handle().token();
   record_.enter(record_.is_dead() ? dead : released);
   save();
-  co_return ok();
 }
 
 // Such a guest sends no flushes. The note comes first, because it goes on sending none after a
@@ -426,7 +461,8 @@ Task<Status> ImageDisk::set_write_through(bool on) {
 // A dead export may also have opened the image anew, only to learn its size.
 bool ImageDisk::is_suspended() const {
   return record_.is_interrupted() &&
-         (!hold_ || hold_->handle().is_suspended() || !hold_->handle().token().has_run);
+         (is_being_resumed_ || !hold_ || hold_->handle().is_suspended() ||
+          !hold_->handle().token().has_run);
 }
 
 bool ImageDisk::may_be_resumed() const { return record_.state == interrupted && is_suspended(); }
@@ -455,11 +491,13 @@ void ImageDisk::hold_suspended() {
 Result<Handle*> ImageDisk::attach() {
   if (!is_suspended()) return fail(Code::superseded, "{}", record_.refusal);
   hold_suspended();
+  is_being_resumed_ = true;
   TRY(hold_->lock(record_.token->access, record_.guest.id));
   return &hold_->handle();
 }
 
 void ImageDisk::conclude(const std::optional<Refusal>& refusal) {
+  is_being_resumed_ = false;
   if (!hold_ || !record_.is_interrupted()) return;  // it is being closed, or its guest has gone
   if (!refusal) {
     record_.token = hold_->handle().token();

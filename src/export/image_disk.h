@@ -92,7 +92,9 @@ class ImageDisk final : public Disk {
   Task<Status> begin_tenure();
   Task<Status> learn_note();
   Task<> report_no_cache_if_true();
-  Task<Status> end_tenure();
+  Task<> await_resume();
+  Task<Status> settle_writes();
+  void end_tenure();
   Task<Status> release_patiently();
   void refuse(const Error& reason);
   void refuse_for_its_ticket(RingMark rings, const Error& reason);
@@ -117,6 +119,9 @@ class ImageDisk final : public Disk {
   TaskGroup catching_up_{host_.loop()};  // on a ticket; requests and stops wait for that
   TaskGroup abandoning_{host_.loop()};
   uint64_t changes_ = 0, flushed_changes_ = 0;
+  bool is_being_resumed_ = false;  // its handle wakes before the guest's other disks are ready
+  bool claim_met_a_fence_ = false;
+  Instant fence_came_or_went_{};
   Duration last_claim_{}, last_hand_over_{};
 };
 

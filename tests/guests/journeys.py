@@ -42,6 +42,9 @@ class Journey:
         """Every other attempt meets a fault. Halfway, the guest's host is given up for dead."""
         self.start()
         self.travel(migrations // 2)
+        for host in self.lab.hosts:  # the last fault may have fenced one, which boots nothing until it is back
+            if host is not self.host:
+                self.wait_for_rejoin(host)
         self.fail_over(self.other_host())
         self.note("boots elsewhere", self.host.name)
         self.travel(migrations)
