@@ -45,6 +45,12 @@ std::vector<Handle*> LinkWatch::Guest::handles() const {
   return all;
 }
 
+std::vector<LinkHash> LinkWatch::Guest::offered_links() const {
+  std::vector<LinkHash> links = history.had;
+  links.push_back({own_link_of(process)});
+  return links;
+}
+
 LinkWatch::LinkWatch(Host& host, Runtime& runtime, RecordFiles records)
     : host_(host),
       runtime_(runtime),
@@ -112,7 +118,7 @@ void LinkWatch::add(Handle& handle, uint32_t user) {
   guest->disks[&handle] = {};
   guest->user = user;
   guest->last_news = runtime_.now();
-  tickets::offer_links(handle, guest->history.had);
+  tickets::offer_links(handle, guest->offered_links());
   changed_.notify_all();
 }
 
@@ -127,13 +133,18 @@ Task<> LinkWatch::look(Guest& guest) {
   if (!open || starts != guest.starts) co_return;
   if (guest.history.note(*open)) guest.last_news = runtime_.now();
   save(guest);
-  for (Handle* handle : guest.handles()) tickets::offer_links(*handle, guest.history.had);
+  for (Handle* handle : guest.handles()) tickets::offer_links(*handle, guest.offered_links());
 
-  const std::vector<ProcessLink> links = guest.history.publishable(*open, [this](pid_t peer) {
+  std::vector<ProcessLink> links = guest.history.publishable(*open, [this](pid_t peer) {
     const auto known = guests_.lower_bound({peer});
     return (known != guests_.end() && known->first.id == peer) || is_qemu({peer});
   });
   if (links.empty()) co_return;
+  for (ProcessLink& link : links) {
+    if (link.peer == 0) continue;
+    link.hash = link.peers_own;
+    link.least_age = time_to_be_seen;  // nobody needs to
+  }
   guest.least_age = links.front().least_age;
   if (choose_links(guest.newest, links)) guest.newest_since = runtime_.now();
 }
@@ -187,7 +198,7 @@ Task<> LinkWatch::exchange(Guest& guest, Handle* handle, bool is_leaving) {
   const std::shared_ptr<Volume> volume = host_.volume();  // which a resume would let go of
   const auto call = in_use_.insert(handle);
   bool must_rest = false;
-  if (lacks_a_ticket(handle) && !guest.history.had.empty()) {
+  if (lacks_a_ticket(handle)) {
     (void)co_await tickets::match_links(*handle);
     must_rest = true;
   } else if (is_leaving && !guest.newest.empty()) {

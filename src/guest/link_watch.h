@@ -1,8 +1,10 @@
 // Carries tickets along the connections over which guests migrate (machine/links.h). A source
 // publishes its links in its leases, and a target that has had one of them gets that ticket.
 //
-// Nothing announces a connection, so a process is polled: a target while it lacks a ticket, and a
-// source with no locks while it may have a target. A link that is missed only refuses.
+// A source with locks is looked at as it unlocks, and a target as it takes up its disks. Nothing
+// else announces a connection, so a process is also polled: a target while it lacks a ticket, in
+// case it stays paused after a copy over TCP, and a source with no locks while it may have a
+// target. A link that is missed only refuses.
 //
 // Invariants:
 // - A link is published only if it was made after its guest last took up its disks. So whatever
@@ -59,6 +61,7 @@ class LinkWatch {
     bool has_arrived() const;
     bool is_waiting() const;  // for its memory, and for a ticket
     std::vector<Handle*> handles() const;
+    std::vector<LinkHash> offered_links() const;
 
     const Process process;
     LinkReader reader;

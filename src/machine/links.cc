@@ -39,6 +39,11 @@ uint64_t hash_of(End one, End other, uint64_t scope) {
   return XXH3_64bits_withSeed(ends.data(), sizeof ends, scope) | 1;
 }
 
+uint64_t own_link_of(Process process, uint64_t boot) {
+  const std::array name{uint64_t(process.id), process.birth};
+  return XXH3_64bits_withSeed(name.data(), sizeof name, boot) | 1;
+}
+
 template <typename Value>
 Value option_of(int socket, int level, int name) {
   Value value{};
@@ -94,9 +99,10 @@ std::optional<ProcessLink> link_of(int socket, pid_t owner, uint64_t boot) {
   }
   const int domain = option_of<int>(socket, SOL_SOCKET, SO_DOMAIN);
   if (domain == AF_INET || domain == AF_INET6) return tcp_link_of(socket, boot);
-  const pid_t peer = domain == AF_UNIX ? peer_credentials(socket).pid : 0;
-  if (peer == 0 || peer == owner) return std::nullopt;
-  return ProcessLink{.hash = hash_of(owner, peer, boot), .peer = peer};
+  const Process peer = domain == AF_UNIX ? peer_process(socket) : Process();
+  if (peer.id == 0 || peer.id == owner) return std::nullopt;
+  return ProcessLink{
+      .hash = hash_of(owner, peer.id, boot), .peer = peer.id, .peers_own = own_link_of(peer, boot)};
 }
 
 bool is_a_socket(int directory, const char* name) {
@@ -107,6 +113,8 @@ bool is_a_socket(int directory, const char* name) {
 }
 
 }  // namespace
+
+uint64_t own_link_of(Process process) { return own_link_of(process, hash_of_this_boot()); }
 
 struct LinkReader::Look {
   explicit Look(Process its_process)

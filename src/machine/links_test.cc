@@ -84,6 +84,22 @@ TEST_F(Links, BothEndsOfAUnixSocketAgree) {
   expect_a_link_for_each_child(listener, &address, size);
 }
 
+TEST_F(Links, AUnixSocketNamesItsPeerButNoLaterProcessWithThatId) {
+  const FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM, 0));
+  sockaddr_un address{AF_UNIX};
+  auto* const generic = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  ASSERT_EQ(bind(listener.number(), generic, sizeof address.sun_family), 0);
+  ASSERT_EQ(getsockname(listener.number(), generic, &size), 0);
+  ASSERT_EQ(listen(listener.number(), 1), 0);
+  LinkReader reader(loop_, connect_a_child(listener, &address, size));
+  const auto links = loop_.run(reader.read());
+  ASSERT_TRUE(links && links->size() == 1);
+  const Process self = process_of(getpid());
+  EXPECT_EQ(links->front().peers_own, own_link_of(self));
+  EXPECT_NE(links->front().peers_own, own_link_of({self.id, self.birth + 1}));
+}
+
 TEST_F(Links, AHiddenProcessGivesNoAnswer) {
   LinkReader reader(loop_, {});
   EXPECT_FALSE(loop_.run(reader.read()));

@@ -46,12 +46,21 @@ uint64_t field_of(std::string_view line, int wanted) {
   return value;
 }
 
-uint64_t start_time_in(const std::string& line) { return field_of(line, 22); }
+uint64_t start_time_in(std::string_view line) { return field_of(line, 22); }
 
+// It allocates nothing, so a child may call it.
 uint64_t start_time(pid_t id) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", id)), line, '\0');
-  return start_time_in(line);
+  std::array<char, 32> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, "/proc/{}/stat", id);
+  const FileDescriptor file(open(path.data(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 1024> line{};
+  return read(file.number(), line.data(), line.size() - 1) > 0 ? start_time_in(line.data()) : 0;
+}
+
+Process process_behind(const FileDescriptor& pidfd, pid_t id) {
+  if (!pidfd) return {};
+  const uint64_t number = number_of(pidfd);
+  return {id, number != 0 ? number : start_time(id)};
 }
 
 // For a thread of its own.
@@ -99,13 +108,17 @@ bool has_peer_ended(int socket) {
   return poll(&has_ended, 1, 0) > 0;
 }
 
+Process peer_process(int socket) {
+  const pid_t id = peer_credentials(socket).pid;
+  const Process peer = process_behind(open_pidfd(id), id);
+  return has_peer_ended(socket) ? Process() : peer;
+}
+
 Process process_of(pid_t thread) {
   pid_t id = thread;
   FileDescriptor pidfd = open_pidfd(id);
   if (!pidfd) pidfd = open_pidfd(id = first_thread_beside(thread));
-  if (!pidfd) return {};
-  const uint64_t number = number_of(pidfd);
-  return {id, number != 0 ? number : start_time(id)};
+  return process_behind(pidfd, id);
 }
 
 Privileges privileges_of(pid_t thread, uid_t user) {

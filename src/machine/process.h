@@ -30,6 +30,9 @@ struct Owner {
 ucred peer_credentials(int socket);
 // Then the id above may be another's by now. Before Linux 6.5 nobody can tell, and this is false.
 bool has_peer_ended(int socket);
+// That peer can withhold the answer, so this is for a child. Process 0 if it is hidden or has
+// ended.
+Process peer_process(int socket);
 // Of any of its threads. All that are hidden from us, in another PID namespace, count as one.
 // The daemon may ask only about a thread that waits for its answer, and so cannot exec or end.
 Process process_of(pid_t thread);

@@ -1,7 +1,7 @@
 """Keeps a test's migration from ending sooner than a real one could.
 
-A daemon polls for a migration's connection (src/guest/link_watch.h). A test's guest is copied in
-milliseconds, and on a busy machine the daemon may not run at all in that time.
+With no locks, or over TCP, a daemon polls for a migration's connection (src/guest/link_watch.h). A test's
+guest is copied in milliseconds, and on a busy machine the daemon may not run at all in that time.
 """
 
 import contextlib
@@ -9,6 +9,10 @@ import contextlib
 from processes import wait_until
 
 CRAWL = 1000  # bytes a second
+
+
+def takes_no_locks(qemu):
+    return any("locking=off" in str(word) for word in qemu.process.args)
 
 
 def links_seen(hosts, qemu):
@@ -24,7 +28,7 @@ def links_seen(hosts, qemu):
 @contextlib.contextmanager
 def until_connection_is_seen(hosts, source, target, has_no_ring=False):
     """Start a crawling migration in this. It gives up waiting for a daemon that has no reason to poll."""
-    sides = [target] + [source] * (has_no_ring or any("locking=off" in str(word) for word in source.process.args))
+    sides = [target] + [source] * (has_no_ring or takes_no_locks(source))
     before = [links_seen(hosts, side) for side in sides]
     yield
     with contextlib.suppress(TimeoutError):

@@ -1,5 +1,6 @@
 """A QEMU with no system to boot, which starts at once. Its monitor makes the guest's requests."""
 
+import contextlib
 import json
 import socket
 import subprocess
@@ -8,7 +9,7 @@ from pathlib import Path
 
 from guest import PATIENCE_SECONDS
 from processes import wait_until
-from slow_start import CRAWL, until_connection_is_seen
+from slow_start import CRAWL, takes_no_locks, until_connection_is_seen
 
 DEVICE = ["-device", "virtio-blk-pci,id=disk,drive=top"]
 
@@ -96,8 +97,9 @@ class BareQemu:
     def migrates_to(self, target, uri=None):
         """Whether both call the migration completed. The target may yet fail to run."""
         uri = uri or f"unix:{target._directory.name}/migration"
-        self.qmp("migrate-set-parameters", **{"max-bandwidth": CRAWL})
-        with until_connection_is_seen(target._hosts, self, target):
+        needs_a_poll = takes_no_locks(self) or not uri.startswith("unix:")
+        self.qmp("migrate-set-parameters", **{"max-bandwidth": CRAWL if needs_a_poll else 10**10})
+        with until_connection_is_seen(target._hosts, self, target) if needs_a_poll else contextlib.nullcontext():
             refusal = target.qmp("migrate-incoming", uri=uri) or self.qmp("migrate", uri=uri)
         self.qmp("migrate-set-parameters", **{"max-bandwidth": 10**10})
         if refusal:

@@ -14,9 +14,10 @@ from san import San
 from test_known_hosts import FIRST_JOURNAL, SAVE
 from test_quick_migrations import send_unseen
 from test_stale_guests import images, writing
+from test_tickets import tcp_address
 
 
-@known_issue("only a poll finds a migration's connection")
+@known_issue("only a poll finds a paused target's TCP connection")
 @pytest.mark.parametrize("locking", ["on", "off"])
 def test_a_guest_arrives_although_no_poll_saw_its_connection(cast, locking):
     lab = cast.lab()
@@ -24,7 +25,7 @@ def test_a_guest_arrives_although_no_poll_saw_its_connection(cast, locking):
     source = writing(cast.qemu(blockdev(here, locking=locking)))
     if locking == "off":
         name_successor(lab, there)
-    target = send_unseen(cast, source, blockdev(there, locking=locking), lab.hosts[1])
+    target = send_unseen(cast, source, blockdev(there, locking=locking), lab.hosts[1], tcp_address())
     has_arrived = target.status() == "running" and target.writes("B", MiB)
     assert has_arrived or (not source.qmp("cont") and source.writes("B", MiB)), "neither side can go on"
     expect(has_arrived, "the rightful target was refused")
