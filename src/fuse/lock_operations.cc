@@ -12,6 +12,7 @@
 #include "fuse/lock_table.h"
 #include "fuse/qemu_locks.h"
 #include "fuse/request.h"
+#include "image/image.h"
 #include "image/tickets.h"
 #include "machine/process.h"
 
@@ -57,12 +58,26 @@ bool is_excused(Request request, const Opening& opening) {
   return request.filesystem.files.is_guests(opening);
 }
 
+// A fenced guest whose disk another host has had since can never be resumed. Its locks would only
+// keep out that disk's present guest, if it migrates here.
+std::optional<ByteLock> local_conflict(Opening& asker, const ByteLock& wanted) {
+  const std::optional<ByteLock> first = asker.file.locks->conflict_with(wanted);
+  if (!first || !is_qemus_byte(wanted.range) || !asker.handle->is_leased()) return first;
+  const Finding disk = asker.handle->image().finding();
+  ByteLocks others = *asker.file.locks;
+  for (const Opening& other : asker.file.openings) {
+    if (other.handle->is_suspended() && is_taken(other.handle->token(), disk))
+      others.drop_opening(other.id());
+  }
+  return others.conflict_with(wanted);
+}
+
 Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock question) {
   Opening& opening = request.opening(info.fh);
   const ByteLock wanted = to_byte_lock(request, info, question);
   flock answer{.l_type = F_UNLCK};  // a process on another host has the id 0
   std::optional<LockedRange> conflict;
-  if (auto local = opening.file.locks->conflict_with(wanted)) {
+  if (auto local = local_conflict(opening, wanted)) {
     conflict = local->lock();
     answer.l_pid = local->process;
   } else if (is_qemus_byte(wanted.range)) {
