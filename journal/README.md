@@ -84,6 +84,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [How tickets travel in rings and under libvirt](tickets-and-managers.md)
 - [Tickets on the mount and on file exports](tickets-on-files.md)
 - [Faults of files that no host can cure](what-no-host-can-cure.md)
+- [Seeing a migration's connection without a poll](seeing-a-connection.md)
 - [Migrations of real guests under faults](ticket-campaign.md)
 
 ## Speed
