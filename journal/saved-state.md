@@ -49,3 +49,18 @@ every front end has started; the exports used to do that, and would have closed 
 `static_assert(sizeof ...)` was what we had, in two places. It misses a field that fits into padding, two that change places, and a reordered enum.
 A hash of the headers would ask for a new version, and so for a drain of every host, at each new comment. So the test has the compiler
 describe the saved types and all that they contain, and compares that with a list. It cannot see a change of meaning, nor a new store that nobody has named to it.
+
+## Reading the last release's state
+
+The version went from 8 to 15 in a few weeks, and each step made operators empty every host. So the first option above was taken after all,
+in a form that needs no converter: a released field keeps its place, and a new one goes where an older daemon left zeros or nothing.
+
+| Option | Against it |
+|---|---|
+| Tagged fields for everything | Requests, rings and the restart record are changed in place, by single stores that are their commits. They cannot be encoded. |
+| Tagged fields for the shelves alone | A second list of each record's fields, to gain what a size in front of the record gains. |
+| **A size in front of each record on a shelf, and spare zeros in the others** | A nested type cannot grow, so its new field goes at the end of the outer record. |
+
+The version is stamped only when the new daemon has its own keeper. Until then the operator can still put the old program back.
+The test of layouts refuses a field in an older version's padding, where that left garbage. No later release exists yet, so the test with
+real daemons plays one by changing only the number. The step from version 14 could not be saved: tickets changed what a token means.

@@ -8,6 +8,7 @@
 // Invariant: the record names another life, or none, before the replay begins.
 #pragma once
 
+#include "base/spare.h"
 #include "cluster/heartbeat.h"
 #include "cluster/lineage.h"
 #include "device/lasting_memory.h"
@@ -44,6 +45,7 @@ class Succession {
     uint64_t key = 0, slot = 0, number = 0;
     uint64_t version = 0, beats = 0;  // of that slot
     int64_t farewell = 0;  // the time in its farewell, once it has written for the last time
+    Spare<8> spare{};
 
     Incarnation life() const { return {{uint16_t(slot)}, uint32_t(number)}; }
   };

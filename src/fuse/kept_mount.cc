@@ -13,6 +13,7 @@ struct Heading {
   uint64_t version;  // the file's first word, in every version
   char host_name[max_host_name_bytes + 1];
   VolumeOutline outline;
+  Spare<32> spare;
 };
 
 constexpr uint64_t version_bytes = 4 * KiB, records_bytes = 8 * GiB;
@@ -94,6 +95,8 @@ Result<int> KeptMount::start_keeper(FdStore& fd_store) {
   const bool must_relieve_the_last = keeper_ && guard("daemon_relieves_the_last_keeper");
   if (must_relieve_the_last) keeper_->relieve();
   ASSIGN(keeper_, std::move(next));
+  // Only now does the keeper have a program that reads this version.
+  table_->file->memory().as<Heading>().version = saved_state_version;
   return keeper_->connection();
 }
 

@@ -47,6 +47,25 @@ TEST_F(Records, ShelvesAreApartAndWhatIsErasedStaysSo) {
   EXPECT_EQ(KeptRecords(memory()).all<int>(Shelf::locks), left);
 }
 
+TEST_F(Records, AFieldThatTheLastVersionLackedHasItsDefault) {
+  struct Earlier {
+    uint64_t kept;
+  };
+  struct Later {
+    uint64_t kept = 0, added = 7;
+  };
+  KeptRecords(memory()).put_all<Earlier>(Shelf::locks, 1, std::vector<Earlier>{{1}, {2}});
+  const auto later = KeptRecords(memory()).all<Later>(Shelf::locks);
+  ASSERT_EQ(later.size(), 2u);
+  EXPECT_EQ(later[1].second.kept, 2u);
+  EXPECT_EQ(later[1].second.added, 7u);
+
+  KeptRecords(memory()).put_all<Later>(Shelf::locks, 1, std::vector<Later>{{3, 9}, {4, 9}});
+  const auto earlier = KeptRecords(memory()).all<Earlier>(Shelf::locks);
+  ASSERT_EQ(earlier.size(), 2u);
+  EXPECT_EQ(earlier[1].second.kept, 4u);
+}
+
 TEST_F(Records, TheNextDaemonKnowsThatAFileHasShrunkUnderItsNode) {
   const FileId file = FileId::from_inode_number(7);
   KeptRecords records(memory());

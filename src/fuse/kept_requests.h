@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "base/brief_mutex.h"
+#include "base/spare.h"
 #include "base/threads.h"
 #include "claim/commit_note.h"
 #include "fuse/backlog.h"
@@ -42,6 +43,7 @@ struct RequestNote {
   Seek seek;                    // to the end, which must be judged once
   ConnectionNumber connection;  // on which it came
   CommitNote commit;            // of a change that must not be made twice
+  Spare<8> spare;
 };
 
 class KeptRequests {

@@ -36,6 +36,14 @@ KeptRecords::KeptRecords(SharedMemory memory) : memory_(memory) {
   ATSFS_ASSERT(end_ == log.size());
 }
 
+void KeptRecords::store_sized(Key key, ValueSize size, Value elements) {
+  if (elements.empty()) return store(key, {});
+  sized_.resize(sizeof size + elements.size());
+  std::memcpy(sized_.data(), &size, sizeof size);
+  std::ranges::copy(elements, sized_.begin() + sizeof size);
+  store(key, sized_);
+}
+
 void KeptRecords::store(Key key, Value value) {
   auto found = index_.find(key);
   if (std::ranges::equal(found == index_.end() ? Value() : found->second, value)) return;

@@ -22,11 +22,12 @@ class KeptRecords {
   explicit KeptRecords(SharedMemory memory);
   KeptRecords(const KeptRecords&) = delete;
 
-  // No values is the same as no record.
+  // No values is the same as no record. Their size is kept too, so T may gain fields at its end.
   template <typename T>
   void put_all(Shelf shelf, uint64_t id, std::span<const T> values) {
     static_assert(std::is_trivially_copyable_v<T>);
-    store({shelf, id}, {reinterpret_cast<const uint8_t*>(values.data()), values.size_bytes()});
+    store_sized({shelf, id}, sizeof(T),
+                {reinterpret_cast<const uint8_t*>(values.data()), values.size_bytes()});
   }
   template <typename T>
   void put(Shelf shelf, uint64_t id, const T& value) {
@@ -37,7 +38,7 @@ class KeptRecords {
   std::vector<uint8_t> bytes_of(Shelf shelf, uint64_t id) const {
     const auto found = index_.find({shelf, id});
     if (found == index_.end()) return {};
-    return {found->second.begin(), found->second.end()};
+    return {found->second.begin() + sizeof(ValueSize), found->second.end()};
   }
 
   // Every value on a shelf, with its id.
@@ -47,9 +48,12 @@ class KeptRecords {
     for (auto at = index_.lower_bound({shelf, 0}); at != index_.end(); ++at) {
       const auto& [key, bytes] = *at;
       if (key.shelf != shelf) break;
-      ATSFS_ASSERT(bytes.size() % sizeof(T) == 0);
-      for (size_t done = 0; done < bytes.size(); done += sizeof(T)) {
-        std::memcpy(&values.emplace_back(key.id, T{}).second, &bytes[done], sizeof(T));
+      ValueSize size = 0;
+      std::memcpy(&size, bytes.data(), sizeof size);
+      ATSFS_ASSERT((bytes.size() - sizeof size) % size == 0);
+      for (size_t done = sizeof size; done < bytes.size(); done += size) {
+        std::memcpy(&values.emplace_back(key.id, T{}).second, &bytes[done],
+                    std::min<size_t>(size, sizeof(T)));
       }
     }
     return values;
@@ -62,7 +66,9 @@ class KeptRecords {
     auto operator<=>(const Key&) const = default;
   };
   using Value = std::span<const uint8_t>;
+  using ValueSize = uint32_t;  // of each element, ahead of them all
 
+  void store_sized(Key key, ValueSize size, Value elements);
   void store(Key key, Value value);
   void append(Key key, Value value);
   void index(Key key, Value value);
@@ -75,6 +81,7 @@ class KeptRecords {
   uint64_t end_ = 0;
   uint64_t live_bytes_ = 0;
   std::map<Key, Value> index_;  // into the log
+  std::vector<uint8_t> sized_;
 };
 
 }  // namespace atsfs

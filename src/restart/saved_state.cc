@@ -23,7 +23,7 @@ const char* directory_of(RecordKind kind) {
 }
 
 bool must_drop_files(const HostLock& lock) {
-  return lock.saved_version() != saved_state_version &&
+  return !can_read_saved_state(lock.saved_version()) &&
          guard("state_of_another_version_is_dropped");
 }
 
@@ -51,17 +51,19 @@ Result<MappedMemory::Witnesses> find_witnesses(HostLock& lock, FdStore& keeper) 
 }  // namespace
 
 Status check_saved_state_version(uint64_t version, const std::filesystem::path& mountpoint) {
-  if (version == saved_state_version) return ok();
-  return fail(Code::unsupported,
-              "the open files of {0} are saved in version {1}, and this atsfs reads only version "
-              "{2}. To change to it, move this host's guests away, unmount {0} and mount it again",
-              mountpoint.string(), version, saved_state_version);
+  if (can_read_saved_state(version)) return ok();
+  return fail(
+      Code::unsupported,
+      "the open files of {0} are saved in version {1}, and this atsfs reads only versions "
+      "{3} to {2}. To change to it, move this host's guests away, unmount {0} and mount it again",
+      mountpoint.string(), version, saved_state_version, oldest_readable_version);
 }
 
 Result<std::unique_ptr<SavedState>> SavedState::open(EventLoop& loop, const fs::path& run_directory,
                                                      HostLock& lock, StoredFds inherited) {
   std::unique_ptr<SavedState> state(new SavedState(loop, run_directory, std::move(inherited)));
   TRY(state->drop_files_of_another_version(lock));
+  state->lock_ = &lock;
   ASSIGN(MappedMemory::Witnesses witnesses, find_witnesses(lock, state->descriptors_));
   ASSIGN(state->restart_record_,
          MappedMemory::open(run_directory / restart_record_file, std::move(witnesses)));
@@ -79,7 +81,12 @@ RecordFiles SavedState::records(RecordKind kind) const {
   return RecordFiles(run_directory_ / directory_of(kind), restart_record_);
 }
 
-void SavedState::end_restoring() { descriptors_.withdraw_unclaimed(FdProxy::of_this_process()); }
+void SavedState::end_restoring() {
+  descriptors_.withdraw_unclaimed(FdProxy::of_this_process());
+  if (lock_->saved_version() == saved_state_version) return;
+  if (const Status noted = lock_->set_saved_version(saved_state_version); !noted)
+    spdlog::warn("{}", noted.error().message);
+}
 
 Status SavedState::drop_files_of_another_version(HostLock& lock) const {
   if (!must_drop_files(lock)) return ok();

@@ -11,9 +11,14 @@
 //   - restart_record(): who the last daemon was. See cluster/succession.h.
 //   An older copy of the directory counts as one that has lost the latter: see mapped_memory.h.
 //
-// All of it has one version, and so have QEMU's inflight areas. A daemon reads no state of another.
-// While a keeper holds such state, that keeper's own program serves. Without a keeper the state is
-// dropped, as by a reboot. See journal/saved-state.md.
+// All of it has one version, and so have QEMU's inflight areas. A daemon reads the state of earlier
+// versions, because a field that has been released keeps its place and its meaning. A new one goes:
+// - at the end of a record on a shelf (kept_records.h), where its absence reads as its default;
+// - at the end of a Token's encoding, or into a record's Spare, where its absence reads as zeros;
+// - under a new key of JSON, which must be optional.
+// A daemon reads no state of a later version. While a keeper holds such state, that keeper's own
+// program serves. Without a keeper the state is dropped, as by a reboot. See
+// journal/saved-state.md.
 //
 // What never changes:
 // - A keeper's greeting: one byte, with /dev/fuse, the table and its listener.
@@ -34,6 +39,11 @@
 namespace atsfs {
 
 extern const uint32_t saved_state_version;
+extern const uint32_t oldest_readable_version;
+
+inline bool can_read_saved_state(uint64_t version) {
+  return version >= oldest_readable_version && version <= saved_state_version;
+}
 
 // Unless this program can take over from one that has saved its state in `version`.
 Status check_saved_state_version(uint64_t version, const std::filesystem::path& mountpoint);
@@ -58,7 +68,8 @@ class SavedState {
   RecordFiles records(RecordKind kind) const;
   LastingMemory& restart_record() { return *restart_record_; }
 
-  // Every front end has started, so a descriptor that none has claimed is let go.
+  // Every front end has started, so a descriptor that none has claimed is let go. Until then the
+  // last version can still come back.
   void end_restoring();
 
  private:
@@ -67,6 +78,7 @@ class SavedState {
   Status drop_files_of_another_version(HostLock& lock) const;
 
   const std::filesystem::path run_directory_;
+  HostLock* lock_ = nullptr;
   FdStore descriptors_;
   std::shared_ptr<MappedMemory> restart_record_;
 };

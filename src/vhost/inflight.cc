@@ -17,7 +17,7 @@ InflightTable& InflightTable::within(const Mapping& area, uint32_t ring) {
 
 Result<std::vector<uint16_t>> InflightTable::recover(uint16_t used_index, uint16_t ring_size) {
   ATSFS_ASSERT(ring_size <= max_ring_size);
-  if (version_ != 0 && version_ != saved_state_version) {
+  if (version_ != 0 && !can_read_saved_state(version_)) {
     return fail(Code::unsupported, "another version of atsfs has served this guest; restart it");
   }
   version_ = saved_state_version;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <vector>
 
+#include "base/spare.h"
 #include "vhost/mapping.h"
 
 namespace atsfs::vhost {
@@ -40,6 +41,7 @@ class InflightTable {
   uint16_t used_index_;
   uint64_t last_order_;
   std::array<uint64_t, max_ring_size> order_;  // by head; 0 if that head is not in flight
+  [[maybe_unused]] Spare<6> spare_;
 };
 
 }  // namespace atsfs::vhost

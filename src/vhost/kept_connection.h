@@ -12,6 +12,7 @@
 
 #include <set>
 
+#include "base/spare.h"
 #include "restart/fd_store.h"
 #include "restart/memory_file.h"
 #include "vhost/inflight.h"
@@ -32,6 +33,7 @@ struct ConnectionState {
     uint32_t base = 0;  // out of date while it is started: the inflight area knows better
     RingAddresses addresses;
     Serial kick = 0, call = 0;
+    Spare<2> spare{};
   };
 
   Serial last_serial = 0;
@@ -44,6 +46,7 @@ struct ConnectionState {
   uint64_t shown_size = 0;
   bool is_settling = false;  // every ring has stopped, and the disk is being paused or handed over
   std::array<Ring, max_queues> rings{};
+  Spare<32> spare{};
 };
 
 class KeptConnection {
@@ -81,6 +84,7 @@ class KeptConnection {
     uint32_t current;
     Receipts receipts;
     std::array<ConnectionState, 2> states;
+    Spare<32> spare;
   };
 
   KeptConnection(FdStore& fd_store, uint64_t owner, std::shared_ptr<BackgroundCloser> closer)

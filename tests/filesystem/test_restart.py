@@ -728,15 +728,16 @@ def test_the_keeper_starts_a_daemon_although_its_first(new_lab, start_program, t
     host.stop()
 
 
-def install_next_version(source, path):
-    """The same program, but for its version of the saved state."""
+def install_next_version(source, path, constants=("saved_state_version", "oldest_readable_version")):
+    """The same program, but for its version of the saved state, and the oldest that it reads."""
     symbols = run("nm", "--demangle", source).stdout
-    address = int(re.search(r"(\w+) . atsfs::saved_state_version\n", symbols)[1], 16)
     start, offset = re.search(r"\.rodata +\w+ +(\w+) (\w+)", run("readelf", "-SW", source).stdout).groups()
     draft = path.with_suffix(".draft")
     run("install", source, draft)
     with open(draft, "r+b") as file:
-        os.pwrite(file.fileno(), (999).to_bytes(4, "little"), address - int(start, 16) + int(offset, 16))
+        for constant in constants:
+            address = int(re.search(rf"(\w+) . atsfs::{constant}\n", symbols)[1], 16)
+            os.pwrite(file.fileno(), (999).to_bytes(4, "little"), address - int(start, 16) + int(offset, 16))
     return draft.rename(path)
 
 

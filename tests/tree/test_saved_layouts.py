@@ -1,7 +1,8 @@
 """What a daemon saves for the next cannot change its layout unless saved_state_version is raised.
 
 saved_layouts.txt has the layouts of the present version, as the compiler sees them. After raising
-the version, run this file as a program to write it anew.
+the version, run this file as a program to write it anew. That refuses a change which would keep this
+version from reading the last one's state, unless oldest_readable_version is raised too.
 """
 
 import json
@@ -12,6 +13,8 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import pytest
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -41,6 +44,10 @@ TEXTS = {
     "fuse/kept_requests.h": r"constexpr uint64_t (?:max_buffers|\w*bytes) = [^;]+|constexpr Shape \w+\{\w+",
     "fuse/*.cc": r"\ball<[\w:]+>\(Shelf::\w+\)",
 }
+
+# The records on shelves, each of which is saved with its size; Marks ends one. A Token is saved by its encoding.
+ENCODED = {"Token"}
+MAY_GROW = {"ByteLock", "fuse::Node::Saved", "fuse::SavedOpening", "fuse::Marks", *ENCODED}
 
 # For gdb. Names of fields count, or two of one type could change places.
 DESCRIBE = """
@@ -94,8 +101,27 @@ def present_layouts():
     return sorted({line for part in parts for line in part})
 
 
-def present_version():
-    return int(re.search(r"saved_state_version = (\d+);", (ROOT / VERSION).read_text())[1])
+def present_version(constant="saved_state_version"):
+    return int(re.search(rf"{constant} = (\d+);", (ROOT / VERSION).read_text())[1])
+
+
+def breaches(old, new):
+    """What keeps a program with the layouts `new` from reading state that was saved with `old`."""
+    def numbers(lines, pattern):
+        return {found[1]: int(found[2]) for line in lines if (found := re.fullmatch(pattern, line))}
+
+    sizes, spares = numbers(old, r"(\S+): (\d+) bytes"), numbers(old, r"(\S+): spare_?@(\d+) .*")
+    found = []
+    for line in set(old) - set(new):
+        name, _, part = line.partition(": ")
+        if not part.startswith("spare") and not (name in MAY_GROW and part.endswith(" bytes")):
+            found.append(f"gone or moved: {line}")
+    for line in set(new) - set(old):
+        field = re.fullmatch(r"(\S+): \w+@(\d+) .*", line)
+        if field and field[1] in sizes and field[1] not in ENCODED:
+            if int(field[2]) < spares.get(field[1], sizes[field[1]]):
+                found.append(f"in the last version's padding: {line}")
+    return sorted(found)
 
 
 def recorded():
@@ -109,8 +135,26 @@ def test_no_saved_layout_changes_within_a_version():
         f"raise the number in {VERSION}, and run {Path(__file__).name} as a program")
 
 
+@pytest.mark.parametrize("new, is_readable", [
+    (["A: 16 bytes", "A: x@0 int of 4", "A: y@8 int of 4"], True),
+    (["A: 16 bytes", "A: x@0 int of 4", "A: y@4 int of 4", "A: spare@8 long of 8"], False),
+    (["A: 16 bytes", "A: x@8 int of 4"], False),
+    (["A: 24 bytes", "A: x@0 int of 4", "A: spare@8 long of 8", "A: y@16 int of 4"], False),
+])
+def test_a_new_field_can_go_only_into_the_spare_room(new, is_readable):
+    assert (not breaches(["A: 16 bytes", "A: x@0 int of 4", "A: spare@8 long of 8"], new)) == is_readable
+
+
+def test_a_record_on_a_shelf_can_grow_at_its_end():
+    old = ["ByteLock: 8 bytes", "ByteLock: x@0 int of 4"]
+    assert not breaches(old, ["ByteLock: 16 bytes", "ByteLock: x@0 int of 4", "ByteLock: y@8 int of 4"])
+    assert breaches(old, [*old, "ByteLock: y@4 int of 4"])
+
+
 if __name__ == "__main__":
     present = present_layouts()
     if present != recorded()[1] and present_version() <= recorded()[0]:
         sys.exit(f"A layout has changed. First raise the number in {VERSION}.")
+    if present_version("oldest_readable_version") <= recorded()[0] and (found := breaches(recorded()[1], present)):
+        sys.exit("\n".join([*found, "See src/restart/saved_state.h for where a new field can go."]))
     RECORD.write_text("\n".join([f"version {present_version()}", *present, ""]))
