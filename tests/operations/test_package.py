@@ -95,11 +95,19 @@ def check_manuals_and_completion(clean_root):
     assert completions.split() == ["handoff", "--stale-window"]
 
 
+def check_documents(clean_root):
+    documents = clean_root / "usr/share/doc/atsfs"
+    links = {link for page in documents.glob("*.md") for link in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text())}
+    assert "known-issues.md" in links and (documents / "README.md").exists()
+    assert not [link for link in links if not (documents / link).exists()]
+
+
 def test_the_package(clean_root, make_lab):
     """One test, because the root takes half a minute to make."""
     check_fstab(clean_root, make_lab)
     check_unit(clean_root, make_lab)
     check_manuals_and_completion(clean_root)
+    check_documents(clean_root)
 
 
 def test_the_program_is_hardened():

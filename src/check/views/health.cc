@@ -182,9 +182,10 @@ Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
   if (!reader.superblock().timed_fencing) {
     CO_ASSIGN(const bool is_reserved, co_await reader.device().is_reserved());
     if (!is_reserved) {
-      status.warnings.push_back(
-          {Health::critical, "no_reservation", "the array has lost the LUN's reservation",
-           "stop atsfs on every host, then mount one with --restore-reservation"});
+      status.warnings.push_back({Health::critical, "no_reservation",
+                                 "the array has lost the LUN's reservation",
+                                 "stop atsfs on every host that uses this LUN, then mount one with "
+                                 "--restore-reservation"});
     }
   }
   const bool anyone_beats = std::ranges::any_of(status.hosts.hosts, [](const HostView& host) {

@@ -1,7 +1,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
+
 #include <unistd.h>
+#include <set>
 
 #include <random>
 
@@ -208,7 +210,20 @@ Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& pat
   return committed;
 }
 
+// A guest that is told to expect a raw disk would find garbage, and so would one given a VMDK's
+// description alone.
+Status refuse_a_conversion(const fs::path& from, const fs::path& to) {
+  const std::set<fs::path> formats{".qcow2", ".vmdk", ".vhdx", ".vdi", ".raw"};
+  const fs::path source = from.extension(), target = to.extension();
+  const bool is_flat = from.stem().string().ends_with("-flat") && target == ".raw";
+  if (source == target || is_flat || !formats.contains(source) || !formats.contains(target))
+    return ok();
+  return fail(Code::invalid, "it does not convert; use: qemu-img convert -O {} {} {}",
+              target.string().substr(1), from.string(), to.string());
+}
+
 Result<int> run(const Options& options) {
+  TRY(refuse_a_conversion(options.from, options.to));
   const LockedFile source(open(options.from.c_str(), O_RDONLY));
   const int from = source.number();
   struct stat status;

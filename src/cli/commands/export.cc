@@ -60,6 +60,8 @@ Result<int> run(Options options) {
   }
   if (!options.owner.empty()) {
     const passwd* user = getpwnam(options.owner.c_str());
+    uid_t number = 0;
+    if (!user && CLI::detail::lexical_cast(options.owner, number)) user = getpwuid(number);
     if (!user) return fail(Code::not_found, "there is no user named {}", options.owner);
     served.owner = {user->pw_uid, user->pw_gid};
   }
