@@ -31,8 +31,7 @@ Result<Json> call(const std::filesystem::path& path, Json request) {
     if (!deadline) deadline = now + wait_for_a_rejoin;
     if (!failed_with(answer, Code::fenced)) return answer;
     if (now > *deadline) {
-      return fail(Code::fenced, "{}. The change may have been made; see 'atsfs snapshot list'",
-                  answer.error().message);
+      return fail(Code::fenced, "{}. The change may have been made", answer.error().message);
     }
     std::this_thread::sleep_for(gap_between_attempts);
   }
@@ -89,6 +88,12 @@ Result<uint64_t> delete_snapshots(const std::filesystem::path& target,
 
 Status roll_back_to(const SnapshotPath& snapshot) {
   return call_about(snapshot, "snapshot-rollback");
+}
+
+Status resize_image(const std::filesystem::path& image, uint64_t size) {
+  ASSIGN(const uint64_t inode, file_at(image));
+  TRY(call(image, {{"command", "resize"}, {"inode", inode}, {"size", size}}));
+  return ok();
 }
 
 }  // namespace atsfs::cli

@@ -1,4 +1,5 @@
-// Asks this host's daemon to change snapshots. Each call goes on through its restarts and fences.
+// Asks this host's daemon to change snapshots, or a size. Each call goes on through its restarts
+// and fences.
 #pragma once
 
 #include <filesystem>
@@ -25,5 +26,6 @@ Status delete_snapshot(const SnapshotPath& snapshot);
 Result<uint64_t> delete_snapshots(const std::filesystem::path& target,
                                   const std::optional<std::string>& name);
 Status roll_back_to(const SnapshotPath& snapshot);
+Status resize_image(const std::filesystem::path& image, uint64_t size);
 
 }  // namespace atsfs::cli

@@ -65,6 +65,15 @@ Task<Result<Json>> roll_back(Host* host, Json request) {
   co_return Json::object();
 }
 
+Task<Result<Json>> resize(Host* host, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  CO_ASSIGN(const uint64_t size, field<uint64_t>(request, "size"));
+  const std::shared_ptr<Volume> volume = host->volume();
+  CO_TRY(co_await volume->snapshots().resize(FileId::from_inode_number(inode), size));
+  spdlog::info("resized inode {} to {} bytes", inode, size);
+  co_return Json::object();
+}
+
 }  // namespace
 
 void add_snapshot_commands(Host& host) {
@@ -72,6 +81,7 @@ void add_snapshot_commands(Host& host) {
   host.add_command("snapshot-delete", std::bind_front(remove, &host));
   host.add_command("snapshot-delete-many", std::bind_front(remove_many, &host));
   host.add_command("snapshot-rollback", std::bind_front(roll_back, &host));
+  host.add_command("resize", std::bind_front(resize, &host));
 }
 
 }  // namespace atsfs

@@ -1,4 +1,4 @@
-// The control socket's commands for snapshots. cli/snapshot_calls.h sends them.
+// The control socket's commands for snapshots, and "resize". cli/snapshot_calls.h sends them.
 #pragma once
 
 #include "guest/host.h"

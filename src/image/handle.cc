@@ -5,6 +5,7 @@
 #include "image/image.h"
 #include "image/late_buffer.h"
 #include "lease/successor.h"
+#include "map/headroom.h"
 
 namespace atsfs {
 namespace {
@@ -134,7 +135,11 @@ bool Handle::is_leased() const { return !is_suspended() && image_->try_read().ha
 WriteMark Handle::write_mark() const {
   if (!image_->content()) return {};
   const Lease& lease = image_->lease_holder().lease();
-  if (lease.is_foreground_writer()) return {.count = lease.tenure().value};
+  if (lease.is_foreground_writer()) {
+    // `atsfs resize` counts as a write by a host that has no slot.
+    const uint32_t growths = image_->content()->growths_by_command();
+    return {lease.tenure().value, growths ? Incarnation{{UINT16_MAX}, growths} : Incarnation{}};
+  }
   const RootPage& root = image_->content()->root();
   return {root.write_count, root.last_writer};
 }
@@ -342,7 +347,10 @@ Task<Status> Handle::zero(uint64_t offset, uint64_t length, ZeroMode mode, bool 
 
 Task<Status> Handle::reserve(uint64_t offset, uint64_t length, bool keep_size) {
   return change(
-      *this, [=](Content& content) { return content.reserve(offset, length, keep_size); },
+      *this,
+      [=, &context = image_->context()](Content& content) {
+        return reserve_within_headroom(context, content, offset, length, keep_size);
+      },
       UINT64_MAX);
 }
 

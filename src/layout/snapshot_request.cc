@@ -14,9 +14,10 @@ constexpr std::array causes{Code::io,      Code::damaged,   Code::no_space,   Co
 
 bool SnapshotRequest::is_valid(const Geometry& geometry) const {
   const bool has_failed = state == State::failed;
-  const bool is_named_right =
-      operation == Operation::flatten ? name.empty() : check_snapshot_name(name).has_value();
-  return geometry.has_slot(asker) && geometry.has_slot(holder) && operation <= Operation::undo &&
+  const bool is_named_right = operation == Operation::flatten || operation == Operation::resize
+                                  ? name.empty()
+                                  : check_snapshot_name(name).has_value();
+  return geometry.has_slot(asker) && geometry.has_slot(holder) && operation <= Operation::resize &&
          state <= State::failed && cause < causes.size() && is_named_right && !files.empty() &&
          files.size() <= (has_failed ? 1 : max_files_per_request) &&
          message.size() <= (has_failed ? max_request_message_bytes : 0) &&

@@ -13,7 +13,7 @@ inline constexpr size_t max_request_message_bytes = 240;
 
 struct SnapshotRequest {
   // `undo` removes the snapshot only if the `create` with this id has made it.
-  enum class Operation : uint8_t { create, remove, make_clonable, flatten, undo };
+  enum class Operation : uint8_t { create, remove, make_clonable, flatten, undo, resize };
   enum class State : uint8_t { asked, taken, done, failed };
 
   RequestId id;
@@ -21,17 +21,18 @@ struct SnapshotRequest {
   Operation operation = Operation::create;
   State state = State::asked;
   uint8_t cause = 0;          // of a failure
-  std::string name;           // of the snapshot; empty for `flatten`
+  std::string name;           // of the snapshot; empty for `flatten` and `resize`
   std::vector<FileId> files;  // a directory is all below it; a failure keeps only the first
   std::string message;        // of a failure
   Incarnation holder;         // only this one may take it,
   Tenure tenure;              // and only in this tenure of the first file
   SnapshotIdentity identity;  // for `create`; 0 draws one
+  uint64_t size = 0;          // for `resize`
 
   bool operator==(const SnapshotRequest&) const = default;
   static void fields(auto& codec, auto& self) {
     codec(self.id, self.asker, self.operation, self.state, self.cause, self.name, self.files,
-          self.message, self.holder, self.tenure, self.identity);
+          self.message, self.holder, self.tenure, self.identity, self.size);
   }
   bool is_valid(const Geometry& geometry) const;
 

@@ -67,6 +67,14 @@ Task<Status> Content::extend(uint64_t end) {
   co_return ok();
 }
 
+Task<Status> Content::grow_by_command(uint64_t size) {
+  CO_TRY(check_range(size, 0));
+  note_write(session_.runtime().wall_time());
+  CO_TRY(co_await retry_while_dry([=, this] { return extend(size); }));
+  ++growths_by_command_;
+  co_return co_await map_->written();
+}
+
 // In a step, with the whole file locked. Code::no_space leaves the size as it was.
 Task<Status> Content::record_size(uint64_t size) {
   const uint64_t before = root().size;

@@ -1,22 +1,19 @@
 // The last 2% of a volume are kept for guests' writes, since an overwrite under a snapshot needs
-// space. New snapshots and reservations get none of it.
+// space. New snapshots get none of it. Nor do reservations, once the volume has had a snapshot: an
+// extended attribute of the root directory says so, which only a large or late reservation reads.
+//
+// Other hosts' use is known a heartbeat or two late. Code::no_space says that nothing is being
+// freed.
 #pragma once
 
-#include "map/context.h"
+#include "map/content.h"
 
 namespace atsfs {
 
-// Returns once so many blocks can be taken without that. Other hosts' use is known a heartbeat or
-// two late. Code::no_space only if nothing is being freed.
-inline Task<Status> wait_for_headroom(ImageContext& context, uint64_t blocks, Duration wait) {
-  constexpr uint64_t percent_kept = 2;
-  const uint64_t kept = context.geometry().data_blocks() * percent_kept / 100;
-  const Status fits = co_await context.pool.wait_until_free(blocks + kept, context.deadline(wait));
-  if (!failed_with(fits, Code::no_space)) co_return fits;
-  co_return fail(Code::no_space,
-                 "the volume is too full, and its last {}% are kept for writes; delete something, "
-                 "or grow it",
-                 percent_kept);
-}
+// For snapshots whose tables take so many blocks.
+Task<Status> make_room_for_snapshots(ImageContext& context, uint64_t blocks);
+// Content::reserve() for fallocate. A guest's write of zeros is a write, and does not come here.
+Task<Status> reserve_within_headroom(ImageContext& context, Content& file, uint64_t offset,
+                                     uint64_t length, bool keep_size);
 
 }  // namespace atsfs

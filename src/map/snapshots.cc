@@ -140,6 +140,7 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   std::vector<SnapshotRow> rows;
   rows.reserve(files.size());
   for (Content* file : files) {
+    if (!guard("group_is_cut_in_one_turn")) co_await runtime.sleep(5ms);
     const SnapshotIdentity drawn{runtime.random()};
     rows.push_back({.epoch = epochs_of(*file).cut(),
                     .size = file->size(),

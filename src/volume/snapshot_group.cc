@@ -14,8 +14,11 @@ struct Search {
   // A file that was only listed may have gone since.
   Task<Status> visit(FileId file, bool was_named) {
     const Result<FileRecords> records = co_await read_file(session, file);
-    const bool is_gone = records ? !records->is_linked() && records->lease.writer != session.self()
-                                 : records.error().code == Code::stale;
+    // A file that is being made here has no name yet.
+    const bool is_ours =
+        records && records->lease.writer == session.self() && !records->lease.background;
+    const bool is_gone =
+        records ? !records->is_linked() && !is_ours : records.error().code == Code::stale;
     if (is_gone) co_return was_named ? fail(file_is_gone()) : ok();
     CO_TRY(records);
     if (records->inode.kind == FileKind::regular) {

@@ -165,7 +165,8 @@ Task<> SnapshotMail::heed_notices() {
 
 // After a failure, the asker's notice brings us back.
 Task<> SnapshotMail::serve(std::shared_ptr<Image> image) {
-  while ((co_await serve_one(*image)).value_or(false)) reached("snapshot_request_was_served");
+  for (bool has_served = true; has_served;)
+    has_served = (co_await serve_one(*image)).value_or(false);
   being_served_.erase(image->id());
 }
 
@@ -190,7 +191,13 @@ Task<Result<bool>> SnapshotMail::serve_one(Image& image) {
     return true;
   }));
   if (!is_taken) co_return true;
-  Status outcome = co_await work_on(request);
+  Status outcome = fail(holder_has_changed());
+  if (request.operation != SnapshotRequest::Operation::resize) {
+    outcome = co_await work_on(request);
+  } else if (image.lease_holder().state() == ImageState::writing) {
+    pass.reset();
+    outcome = co_await worker_.resize(image.id(), request.size);
+  }
   pass.reset();
   if (request.state == State::taken && failed_with(outcome, Code::not_found)) outcome = ok();
   CO_TRY(co_await answer(request, std::move(outcome)));

@@ -1,5 +1,5 @@
-// Carries a command for snapshots to the host that is writing one of its files, and the answer
-// back, through an extended attribute of that file. spec/snapshot_request.pml models it.
+// Carries a command for snapshots, or a resize, to the host that is writing one of its files, and
+// the answer back, through an extended attribute of that file. spec/snapshot_request.pml models it.
 //
 // Invariants:
 // - A request is for one tenure of one incarnation. That host holds a Pass from before it takes the

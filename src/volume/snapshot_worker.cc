@@ -12,13 +12,12 @@ constexpr int rounds_for_leases = 8;
 constexpr Duration gap_between_rounds = 20ms;
 // The kernel tells us of a close after it has returned.
 constexpr Duration wait_for_a_close = 2s;
-// Short, since a guest may be frozen, and a migration would wait too.
-constexpr Duration wait_for_frees = 3s;
 
 // The writer leases of some files, all at once.
 class Turns {
  public:
-  Turns(HostSession& session, Images& images, std::span<const Member> members) : session_(session) {
+  Turns(HostSession& session, Images& images, std::span<const Member> members)
+      : session_(session), members_(members) {
     for (const Member& member : members) images_.push_back(images.get(member.file));
   }
 
@@ -69,7 +68,11 @@ class Turns {
       const bool is_held =
           holder.state() == ImageState::writing || holder.state() == ImageState::tidying;
       if (!is_held) return fail(Code::busy, "{}", lease_is_changing().message);
-      TRY(holder.usability());
+      if (const Status usable = holder.usability(); !usable) {
+        if (members_.size() == 1) return usable;
+        return fail(usable.error().code, "{}: {}", members_[passes.size()].name,
+                    usable.error().message);
+      }
       TRY(holder.check_tenure(holder.content()->tenure()));
       passes.push_back(holder.admit(&Admits::frees, Admission::Counts::as_a_change).value());
     }
@@ -79,6 +82,7 @@ class Turns {
   }
 
   HostSession& session_;
+  const std::span<const Member> members_;
   std::vector<std::shared_ptr<Image>> images_;
   std::vector<Pass> passes_;
   std::vector<Content*> contents_;
@@ -87,14 +91,17 @@ class Turns {
 Task<Status> change_tables(ImageContext& context, const SnapshotRequest& request,
                            std::span<const Member> members, std::vector<Content*> files) {
   using enum SnapshotRequest::Operation;
-  if (request.operation == remove) co_return co_await remove_snapshot(*files[0], request.name);
-  if (request.operation == undo)
-    co_return co_await undo_snapshot(*files[0], request.name, request.id);
+  if (request.operation == remove || request.operation == undo) {
+    CO_TRY(co_await (request.operation == remove
+                         ? remove_snapshot(*files[0], request.name)
+                         : undo_snapshot(*files[0], request.name, request.id)));
+    co_return co_await context.tidy_queue.announced();  // or a peer could find the volume full
+  }
   if (request.operation != create) co_return fail(Code::unsupported, "this atsfs has no clones");
 
   const size_t new_tables =
       std::ranges::count_if(files, [](Content* file) { return !file->root().has_index(); });
-  CO_TRY(co_await wait_for_headroom(context, 2 * new_tables, wait_for_frees));
+  CO_TRY(co_await make_room_for_snapshots(context, 2 * new_tables));
   auto name_of = [members](FileId file) {
     return std::ranges::find(members, file, &Member::file)->name;
   };
@@ -118,7 +125,31 @@ Status check_is_unused(Image& image, const User& except) {
   return ok();
 }
 
+Status check_only_grows(const Handle& handle, uint64_t size) {
+  if (size >= handle.size()) return ok();
+  return fail(Code::invalid, "it has {} bytes already, and shrinking would lose data",
+              handle.size());
+}
+
+Task<Status> grow(Handle& handle, uint64_t size) {
+  Image& image = handle.image();
+  CO_TRY(co_await image.refresh());
+  CO_TRY(check_only_grows(handle, size));
+  if (size == handle.size()) co_return ok();
+  CO_ASSIGN(const Pass pass, co_await image.begin_change(handle.user(), UINT64_MAX));
+  CO_TRY(check_only_grows(handle, size));
+  co_return co_await pass->grow_by_command(size);
+}
+
 }  // namespace
+
+Task<Status> SnapshotWorker::resize(FileId file, uint64_t size) {
+  Handle handle(images_.get(file));
+  handle.user().has_changed = handle.image().lease_holder().state() == ImageState::writing;
+  const Status status = co_await grow(handle, size);
+  const Status closed = co_await handle.close();
+  co_return status ? closed : status;
+}
 
 Task<Status> SnapshotWorker::perform(const SnapshotRequest& request,
                                      std::span<const Member> members) {
@@ -127,6 +158,8 @@ Task<Status> SnapshotWorker::perform(const SnapshotRequest& request,
   const HostSession::Moment asked = session.moment();
   Turns turns(session, images_, members);
   Status status = co_await turns.begin();
+  // The next look at the targets tells whether that file was named, or only listed.
+  if (failed_with(status, Code::stale)) status.error().code = Code::busy;
   if (status) status = co_await change_tables(context_, request, members, turns.contents());
   co_await turns.end();
   CO_TRY(co_await session.vouch_for(asked));
@@ -164,7 +197,8 @@ Task<Status> SnapshotWorker::roll_back_through(Handle& handle, const std::string
   CO_TRY(check_is_unused(image, handle.user()));
   const std::optional<Pass> pass =
       image.lease_holder().admit(&Admits::changes, Admission::Counts::as_a_change);
-  co_return co_await atsfs::roll_back(*pass.value(), name);
+  CO_TRY(co_await atsfs::roll_back(*pass.value(), name));
+  co_return co_await context_.tidy_queue.announced();
 }
 
 }  // namespace atsfs

@@ -15,6 +15,9 @@ class SnapshotWorker {
 
   // Code::busy means only this: some lease was not to be had, and nothing has been done.
   Task<Status> perform(const SnapshotRequest& request, std::span<const Member> members);
+  // It holds no Pass while it waits, and nor may its caller. If this host is writing the file, the
+  // lease stays here from the call on. Otherwise it is taken, as for a truncate.
+  Task<Status> resize(FileId file, uint64_t size);
   Task<Status> roll_back(FileId file, std::string name);
 
  private:

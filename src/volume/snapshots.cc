@@ -21,6 +21,20 @@ Status check_targets(const std::vector<FileId>& targets) {
               Snapshots::max_targets);
 }
 
+Task<Status> require_the_feature(HostSession& session) {
+  if (!session.has(Feature::snapshots)) CO_TRY(co_await session.reread_superblock());
+  if (session.has(Feature::snapshots)) co_return ok();
+  co_return fail(
+      Code::unsupported,
+      "this volume has no snapshots, and no commands for other hosts; run 'atsfs upgrade'");
+}
+
+Task<Status> require_a_file(HostSession& session, FileId file) {
+  CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
+  co_return records.inode.kind == FileKind::regular ? ok()
+                                                    : fail(Code::is_directory, "a directory");
+}
+
 // Other failures come before the first write.
 bool may_have_written(const Error& error) {
   return error.code == Code::io || error.code == Code::no_space || error.code == Code::not_ready ||
@@ -55,9 +69,7 @@ Task<Result<SnapshotRequest>> Snapshots::Parts::new_request(Operation operation,
                                                             std::string name, SnapshotCall call) {
   CO_TRY(check_targets(targets));
   CO_TRY(check_snapshot_name(name));
-  if (!session.has(Feature::snapshots)) CO_TRY(co_await session.reread_superblock());
-  if (!session.has(Feature::snapshots))
-    co_return fail(Code::unsupported, "this volume has no snapshots; run 'atsfs upgrade'");
+  CO_TRY(co_await require_the_feature(session));
   if (call.request == RequestId{}) call.request = {session.runtime().random() | 1};
   co_return SnapshotRequest{.id = call.request,
                             .operation = operation,
@@ -104,8 +116,14 @@ Task<Reply> Snapshots::Parts::try_once(SnapshotRequest request, Duration began, 
                     registry.name_of(first.lease.writer), first.name,
                     registry.name_of(second.lease.writer), second.name)};
   }
-  if (holders->empty() || holders->front().lease.writer == session.self())
-    co_return {co_await worker.perform(request, *members)};
+  if (holders->empty() || holders->front().lease.writer == session.self()) {
+    if (request.operation != Operation::resize)
+      co_return {co_await worker.perform(request, *members)};
+    is_final = context.has_passed(began + wait_for_one_holder);  // a reader may be in the way
+    co_return {co_await worker.resize(request.files[0], request.size)};
+  }
+  if (const Status has_mail = co_await require_the_feature(session); !has_mail)
+    co_return {has_mail};
 
   const Member& mailbox = holders->front();
   std::erase(request.files, mailbox.file);
@@ -149,8 +167,7 @@ Task<Status> Snapshots::Parts::undo_in(SnapshotRequest request) {
 Task<Status> Snapshots::Parts::remove(FileId file, std::string name, SnapshotCall call) {
   CO_ASSIGN(SnapshotRequest request,
             co_await new_request(Operation::remove, {file}, std::move(name), call));
-  CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
-  if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
+  CO_TRY(co_await require_a_file(session, file));
   const Reply reply = co_await deliver(std::move(request));
   const bool may_have_removed_it = reply.is_in_doubt || call.is_repeated;
   co_return may_have_removed_it&& failed_with(reply.status, Code::not_found) ? ok() : reply.status;
@@ -186,7 +203,8 @@ Task<Status> Snapshots::create(std::vector<FileId> targets, std::string name, Sn
     co_return reply.status;
   if (!reply.may_be_running && co_await parts_->undo(request)) co_return reply.status;
   co_return fail(parts_->session.is_fenced() ? Code::fenced : error.code,
-                 "{}. {}; if so, delete it", error.message, snapshot_may_be_left);
+                 "{}. {}; if so, delete it", error.message,
+                 reply.may_be_running ? snapshot_may_yet_come : snapshot_may_be_left);
 }
 
 Task<Status> Snapshots::remove(FileId file, std::string name, SnapshotCall call) {
@@ -206,6 +224,16 @@ Task<Result<size_t>> Snapshots::remove_from_all(std::vector<FileId> targets,
   }
   CO_TRY(co_await group.join());
   co_return removed;
+}
+
+Task<Status> Snapshots::resize(FileId file, uint64_t size) {
+  CO_TRY(check_range(size, 0));
+  CO_TRY(co_await require_a_file(parts_->session, file));
+  const Reply reply = co_await parts_->deliver({.id = {parts_->session.runtime().random()},
+                                                .operation = Operation::resize,
+                                                .files = {file},
+                                                .size = size});
+  co_return reply.status;
 }
 
 Task<Status> Snapshots::roll_back(FileId file, std::string name) {

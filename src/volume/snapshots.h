@@ -26,8 +26,9 @@ struct SnapshotCall {
   bool is_repeated = false;
 };
 
-// A create that fails leaves nothing, unless its host was fenced or its message says this.
+// A create that fails leaves nothing, unless its host was fenced or its message says one of these.
 inline constexpr std::string_view snapshot_may_be_left = "The snapshot may exist on some files";
+inline constexpr std::string_view snapshot_may_yet_come = "The holder may yet take the snapshot";
 
 // A target is a file, or a directory, which stands for every file below it.
 class Snapshots {
@@ -47,6 +48,8 @@ class Snapshots {
                                        std::optional<std::string> name);
   // Code::busy while the file is in use on any host. It voids every ticket and old handle.
   Task<Status> roll_back(FileId file, std::string name);
+  // This goes the same way to the file's holder. It refuses to shrink, and leaves tickets good.
+  Task<Status> resize(FileId file, uint64_t size);
 
  private:
   struct Parts;

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from mounted import MiB, as_nobody, fails_with, fallocate, opened, pattern
+from mounted import MiB, as_nobody, fails_with, fallocate, free_bytes, opened, pattern
 from processes import program, wait_until
 
 REQUEST = "trusted.atsfs.request"
@@ -206,3 +206,33 @@ def test_a_command_outlasts(cast, fault):
     settle(lab, asker.mount / "disk")
     (asker.mount / "disk").write_bytes(b"after")
     assert content_at(lab, asker.mount / "disk", "s") == b"before"
+
+
+def test_the_last_two_percent_are_kept_for_writes(make_lab):
+    lab = make_lab(hosts=1, size="1G")
+    mount = lab.hosts[0].mount
+    capacity = free_bytes(mount)
+    (mount / "disk").write_bytes(pattern("disk", 2 * MiB))
+    snapshot(lab, "create", f"{mount}/disk@old")
+    with opened(mount / "filler") as filler:
+        with fails_with(errno.ENOSPC):
+            fallocate(filler, 0, 0, capacity * 99 // 100)
+        size = 0
+        with fails_with(errno.ENOSPC):
+            while True:
+                fallocate(filler, 0, size, MiB)
+                size += MiB
+        assert 0.96 * capacity < size < 0.98 * capacity
+        fallocate(filler, 0, 0, size)  # which it has
+        os.pwrite(filler, b"x", size)
+        assert "last 2%" in refusal(lab, "create", f"{mount}/disk@new")
+        with opened(mount / "disk") as disk:
+            os.pwrite(disk, b"overwritten", 0)
+        with fails_with(errno.ENOSPC):
+            while True:
+                size += MiB
+                os.pwrite(filler, b"x", size)
+    assert content_at(lab, mount / "disk", "old") == pattern("disk", 2 * MiB)
+    snapshot(lab, "delete", f"{mount}/disk@old")
+    os.unlink(mount / "filler")
+    snapshot(lab, "create", f"{mount}/disk@new")

@@ -39,7 +39,7 @@ struct Render {
   }
   static Json of(SnapshotState state) { return pick({"plain", "clonable", "closing"}, state); }
   static Json of(SnapshotRequest::Operation operation) {
-    return pick({"create", "remove", "make_clonable", "flatten", "undo"}, operation);
+    return pick({"create", "remove", "make_clonable", "flatten", "undo", "resize"}, operation);
   }
   static Json of(SnapshotRequest::State state) {
     return pick({"asked", "taken", "done", "failed"}, state);
@@ -232,7 +232,7 @@ struct Render {
   static Json of(const SnapshotRequest& record) {
     return {FIELD(id),     FIELD(asker),  FIELD(operation), FIELD(state),
             FIELD(cause),  FIELD(name),   FIELD(files),     FIELD(message),
-            FIELD(holder), FIELD(tenure), FIELD(identity)};
+            FIELD(holder), FIELD(tenure), FIELD(identity),  FIELD(size)};
   }
 #undef FIELD
 };

@@ -201,7 +201,9 @@ SCENARIO(a_version_that_has_changed_is_not_dropped) {
 }
 
 SCENARIO(planes_need_their_feature) {
-  Stage stage(small_cluster(seed, 1));
+  ClusterOptions options = small_cluster(seed, 1);
+  options.format.features = Features::released() - Features::of(Feature::snapshots);
+  Stage stage(options);
   PlaneDriver driver(stage.cluster, 0, script_with_every_step());
   require(failed_with(stage.cluster.run(driver.play()), Code::unsupported), "format",
           "a file got index blocks on a volume with no snapshots");

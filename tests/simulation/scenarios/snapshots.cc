@@ -139,8 +139,8 @@ SCENARIO(a_full_volume_refuses_changes_over_a_snapshot_until_it_has_room) {
   stage.referee.note_scarcity();
   stage.must(stage.take("s"));
   CheckedFile& ballast = stage.create(0, "ballast");
-  stage.must(
-      ballast.reserve(0, require_consistent(stage.cluster).blocks.free * block_bytes, false));
+  stage.must(ballast.zero(0, require_consistent(stage.cluster).blocks.free * block_bytes,
+                          ZeroMode::reserve, false));
   auto trim = [&] { return stage.image.zero(0, block_bytes, ZeroMode::punch, true); };
   require(failed_with(stage.cluster.run(trim()), Code::no_space) &&
               failed_with(stage.cluster.run(stage.image.write(0, page_bytes)), Code::no_space),

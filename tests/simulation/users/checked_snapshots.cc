@@ -8,14 +8,6 @@ namespace {
 
 constexpr uint64_t read_bytes = 2 * page_bytes;
 
-// An empty change takes the lease, in a way that the referee knows of.
-Task<Result<Pass>> begin_a_change(CheckedFile& file) {
-  CO_TRY(co_await file.reserve(0, 0, true));
-  std::optional<Pass> pass = file.handle().image().try_change(file.handle().user());
-  if (!pass) co_return fail(lease_is_changing());
-  co_return std::move(*pass);
-}
-
 struct Found {
   Bytes bytes = Bytes(read_bytes);
   uint64_t next_data = 0;
@@ -63,21 +55,87 @@ Status CheckedSnapshots::judge(Life& life, const CheckedFile& file, const std::s
   return status;
 }
 
+Status CheckedSnapshots::judge_command(Life& life, const std::string& what, Status status) {
+  trace("{}: {} -> {}", life.fate.name, what, status ? "ok" : status.error().message);
+  referee_.check_outcome(life, error_of(status));
+  const bool has_no_excuse = failed_with(status, Code::busy) && !referee_.is_disturbed() &&
+                             !status.error().message.contains("two hosts");
+  require(!has_no_excuse, "P11", "{} could not reach a file's holder", life.fate.name);
+  return status;
+}
+
 Task<Status> CheckedSnapshots::take(Life& life, CheckedFile& file, std::string name) {
-  Reader& taker = taken_[file.id()][name].taker;
-  CO_ASSIGN(const Pass pass, co_await begin_a_change(file));
+  return take_group(life, {file.id()}, {file.id()}, std::move(name));
+}
+
+Task<Status> CheckedSnapshots::take_group(Life& life, std::vector<FileId> targets,
+                                          std::vector<FileId> files, std::string name,
+                                          SnapshotCall call) {
   const Moment began = referee_.now();
-  taker = referee_.reader(life, {began}, began, true);
-  const Asking asking = referee_.asking(life);  // for space
-  const Status status = co_await take_snapshots({&*pass}, name, {});
-  taker.when.ended = referee_.now();
-  co_return judge(life, file, "snapshot " + name, status);
+  const auto command = call.is_repeated ? taken_.at(files[0]).at(name).command
+                                        : std::make_shared<SnapshotHistory>(name, Interval{began});
+  auto set_end = [&](Moment ended) {
+    command->when.ended = ended;
+    for (const FileId file : files) taken_[file][name].taker.when.ended = ended;
+  };
+  for (const FileId file : call.is_repeated ? std::vector<FileId>{} : files) {
+    taken_[file][name] = {
+        .taker = referee_.reader(life, {began}, began, true), .command = command, .group = files};
+  }
+  trace("{}: snapshot {} of file {} and {} more ...", life.fate.name, name, files[0].index,
+        files.size() - 1);
+  const Asking asking = referee_.asking(life);
+  const Status status = co_await life.volume().snapshots().create(targets, name, call);
+  auto says = [&](std::string_view words) {
+    return !status && status.error().message.contains(words);
+  };
+  const bool is_unknown =
+      life.has_crashed() || failed_with(status, Code::fenced) || says(snapshot_may_yet_come);
+  if (!is_unknown) {
+    using enum SnapshotHistory::Outcome;
+    if (!says(snapshot_may_be_left)) command->outcome = status ? made : not_made;
+    set_end(referee_.now());
+  }
+  co_return judge_command(life, "snapshot " + name, status);
 }
 
 Task<Status> CheckedSnapshots::remove(Life& life, CheckedFile& file, std::string name) {
-  CO_ASSIGN(const Pass pass, co_await begin_a_change(file));
-  const Status status = co_await remove_snapshot(*pass, name);
-  co_return judge(life, file, "remove snapshot " + name, status);
+  const auto taken = taken_[file.id()].find(name);
+  const auto command = taken != taken_[file.id()].end() ? taken->second.command
+                                                        : std::make_shared<SnapshotHistory>();
+  Interval& removal = command->removals[file.id()];
+  removal.began = std::min(removal.began, referee_.now());
+  const Asking asking = referee_.asking(life);
+  const Status status = co_await life.volume().snapshots().remove(file.id(), name);
+  if (status && !life.has_crashed()) removal.ended = std::min(removal.ended, referee_.now());
+  co_return judge_command(life, fmt::format("remove {} of file {}", name, file.id().index), status);
+}
+
+Task<Result<bool>> CheckedSnapshots::is_listed(Life& life, FileId file, std::string name) {
+  HostSession& session = life.volume().snapshots().context().session;
+  const Moment began = referee_.now();
+  CO_ASSIGN(const SnapshotTable table, co_await read_snapshot_table(session, file));
+  CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
+  if (!records.is_linked() || life.has_crashed()) co_return fail(file_is_gone());
+  const bool is_there = table.find(name) != nullptr;
+  taken_.at(file).at(name).command->check_listing(file, {began, referee_.now()}, is_there);
+  co_return is_there;
+}
+
+void CheckedSnapshots::check_instant(FileId file, const std::string& name) {
+  Reader taker = taken_.at(file).at(name).taker;
+  // Until then an attempt's part of a group may be replaced.
+  if (taken_.at(file).at(name).command->outcome != SnapshotHistory::Outcome::made) return;
+  const std::vector<FileId>& group = taken_.at(file).at(name).group;
+  for (const FileId member : group) {
+    for (const auto& [offset, bytes] : taken_.at(member).at(name).seen)
+      taker.when.began =
+          earliest_cut(referee_.file(member).content, offset, bytes, taker.when.began);
+  }
+  for (const FileId member : group) {
+    for (const auto& [offset, bytes] : taken_.at(member).at(name).seen)
+      referee_.file(member).content.check_read(taker, offset, bytes.size(), bytes);
+  }
 }
 
 Task<Status> CheckedSnapshots::read(Life& life, CheckedFile& file, std::string name,
@@ -96,24 +154,34 @@ Task<Status> CheckedSnapshots::read(Life& life, CheckedFile& file, std::string n
   co_return ok();
 }
 
-Task<> CheckedSnapshots::use(Life& life, CheckedFile& file, Dice& dice, uint64_t offset) {
+Task<> CheckedSnapshots::look_at(Life& life, Spot spot, std::string name) {
+  (void)co_await is_listed(life, spot.file->id(), name);
+  // A command that has not returned may yet replace a part of a group, under the same name.
+  const Taken& taken = taken_.at(spot.file->id()).at(name);
+  if (taken.group.size() > 1 && taken.command->outcome != SnapshotHistory::Outcome::made) co_return;
+  (void)co_await read(life, *spot.file, name, spot.offset);
+  check_instant(spot.file->id(), name);
+}
+
+Task<> CheckedSnapshots::use(Life& life, std::vector<Spot> spots, Dice& dice) {
   co_await life.runtime().sleep(dice.spread(1us, 10ms));  // so that a cut falls inside a request
-  const size_t count = taken_[file.id()].size();
-  if (count == 0 || dice.one_in(4)) {
-    if (!co_await take(life, file, std::to_string(count))) co_return;
-    (void)co_await read(life, file, std::to_string(count), offset);
+  CheckedFile& file = *spots[0].file;
+  const std::map<std::string, Taken>& known = taken_[file.id()];
+  if (known.empty() || dice.one_in(spots.size() > 1 ? 2 : 4)) {
+    const std::string name = fmt::format("{:05}", names_++);
+    std::vector<FileId> files;
+    for (const Spot& spot : spots) files.push_back(spot.file->id());
+    if (co_await take_group(life, files, files, name) && files.size() > 1)
+      reached("group_was_snapshotted");
+    for (const Spot& spot : spots) co_await look_at(life, spot, name);
     co_return;
   }
-  const std::string name = std::to_string(count - dice.spread(1, count));
-  if (dice.one_in(4)) {
-    (void)co_await remove(life, file, name);
-    co_return;
-  }
-  (void)co_await read(life, file, name, offset);
-  const auto& seen = taken_[file.id()][name].seen;
-  if (seen.empty()) co_return;
-  offset = std::next(seen.begin(), ptrdiff_t(dice.below(seen.size())))->first;
-  (void)co_await read(life, file, name, offset);
+  const auto& [name, taken] = *std::prev(known.end(), ptrdiff_t(dice.spread(1, known.size())));
+  if (dice.one_in(4)) (void)co_await remove(life, file, name);
+  co_await look_at(life, spots[0], name);
+  if (taken.seen.empty()) co_return;
+  const auto earlier = std::next(taken.seen.begin(), ptrdiff_t(dice.below(taken.seen.size())));
+  co_await look_at(life, {&file, earlier->first}, name);
 }
 
 }  // namespace atsfs::sim

@@ -1,11 +1,13 @@
 // Takes, removes and reads snapshots of the files that a workload has open, from any host.
 //
-// A snapshot must hold what a read under the lease could have returned while it was being taken,
-// and must never change.
+// P11: a snapshot must hold what a read under the lease could have returned while it was being
+// taken, at one instant for all its files, and must never change.
 #pragma once
 
+#include "tests/simulation/checkers/snapshot_history.h"
 #include "tests/simulation/dice.h"
 #include "tests/simulation/users/checked_file.h"
+#include "volume/snapshots.h"
 
 namespace atsfs::sim {
 
@@ -15,22 +17,40 @@ class CheckedSnapshots {
 
   // Each name may be used only once for a file.
   Task<Status> take(Life& life, CheckedFile& file, std::string name);
+  // `targets` lead to `files`. A call that is repeated goes on with the history of the first.
+  Task<Status> take_group(Life& life, std::vector<FileId> targets, std::vector<FileId> files,
+                          std::string name, SnapshotCall call = {});
   Task<Status> remove(Life& life, CheckedFile& file, std::string name);
   // Code::not_found if the file has no such snapshot, and Code::not_ready if the read did not last.
   Task<Status> read(Life& life, CheckedFile& file, std::string name, uint64_t offset);
-  // One of those, by chance.
-  Task<> use(Life& life, CheckedFile& file, Dice& dice, uint64_t offset);
+  // Whether the file's table has it. That must fit the answers so far.
+  Task<Result<bool>> is_listed(Life& life, FileId file, std::string name);
+  // All that has been read of the group so far is of one instant.
+  void check_instant(FileId file, const std::string& name);
+
+  struct Spot {
+    CheckedFile* file;
+    uint64_t offset;
+  };
+  // Some of those, by chance. Only a new snapshot is of more than the first file.
+  Task<> use(Life& life, std::vector<Spot> spots, Dice& dice);
 
  private:
   struct Taken {
     Reader taker;
     std::map<uint64_t, Bytes> seen;  // by offset
+    std::shared_ptr<SnapshotHistory> command;
+    std::vector<FileId> group;
   };
 
   // Counts the answer, and returns it.
   Status judge(Life& life, const CheckedFile& file, const std::string& what, Status status);
 
+  Status judge_command(Life& life, const std::string& what, Status status);
+  Task<> look_at(Life& life, Spot spot, std::string name);
+
   Referee& referee_;
+  uint64_t names_ = 0;
   std::map<FileId, std::map<std::string, Taken>> taken_;
 };
 

@@ -114,6 +114,7 @@ Task<> Workload::put_away(std::shared_ptr<OpenFile> file) {
 }
 
 Task<> Workload::make_request(HostUsers& host) {
+  if (options_.snapshots && dice_.one_in(16)) co_await rollbacks_.use(host.client, dice_);
   const Kind& kind = kinds[dice_.weighted(weights_)];
   if (kind.on_name) {
     (void)co_await (this->*kind.on_name)(host);
@@ -127,8 +128,16 @@ Task<> Workload::make_request(HostUsers& host) {
       for (uint64_t depth = dice_.between(1, 3); depth > 0; --depth) queues.spawn(keep_busy(*file));
       co_await host.client.life().runtime().sleep(dice_.spread(10us, 10ms));
     }
+    std::shared_ptr<OpenFile> partner;
     if (options_.snapshots && dice_.one_in(3)) {
-      queues.spawn(snapshots_.use(host.client.life(), *file->file, dice_, some_offset(*file)));
+      if (!host.files.empty() && dice_.one_in(3)) partner = dice_.pick_from(host.files);
+      std::vector<CheckedSnapshots::Spot> group{{file->file.get(), some_offset(*file)}};
+      if (partner && partner->file->id() != file->file->id()) {
+        used_.insert(partner->file->id());
+        group.push_back({partner->file.get(), some_offset(*partner)});
+        queues.spawn(keep_busy(*partner));
+      }
+      queues.spawn(snapshots_.use(host.client.life(), std::move(group), dice_));
       co_await host.client.life().runtime().sleep(dice_.spread(1us, 10ms));
     }
     Status status = co_await (this->*kind.on_file)(host, *file);
@@ -137,6 +146,7 @@ Task<> Workload::make_request(HostUsers& host) {
         (failed_with(status, Code::busy) && dice_.one_in(2))) {
       std::erase(host.files, file);
     }
+    if (partner) co_await put_away(std::move(partner));
     co_await put_away(std::move(file));
   }
   if (host.files.size() > max_open_files) {

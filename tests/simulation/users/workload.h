@@ -8,6 +8,7 @@
 #include "tests/simulation/users/client.h"
 #include "tests/simulation/users/guests.h"
 #include "tests/simulation/users/lock_users.h"
+#include "tests/simulation/users/rollback_users.h"
 
 namespace atsfs::sim {
 
@@ -19,7 +20,7 @@ struct WorkloadOptions {
   uint64_t max_reserve = 4;    // blocks
   bool sparse = false;         // also far into a file, where its map has leaves
   bool whole_blocks = false;   // often write several at once
-  bool snapshots = false;      // take, read and remove them beside other requests
+  bool snapshots = false;      // take, read and remove them beside other requests, and roll back
   Duration longest_rest = 5s;  // between one user's bursts
 };
 
@@ -110,6 +111,7 @@ class Workload {
   LockUsers lock_users_;
   Guests guests_;
   CheckedSnapshots snapshots_{referee_};
+  RollbackUsers rollbacks_{referee_};
 };
 
 }  // namespace atsfs::sim
