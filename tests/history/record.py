@@ -22,6 +22,7 @@ NEVER = math.inf
 NO_ANSWER = "no answer"
 SERIAL_BITS = 24
 SMALL_FILES = "small_files/apart"  # their records lie deeper than load() looks
+SNAPSHOTS = "snapshots/apart"  # likewise
 
 
 class Recorder:

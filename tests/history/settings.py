@@ -34,6 +34,7 @@ class Settings:
     shared_images: int = option(0, "each that are handed off, shared read-only, and streamed")
     resumed_guests: int = option(0, "guests on each host that are resumed, in a run on one machine")
     small_files: int = option(0, "1 adds work on small files and names, in a run on one machine")
+    snapshots: int = option(0, "guests that are snapshotted and rolled back, in a run on one machine")
     compound_faults: int = option(0, "long, wide or aimed faults, besides the random ones")
     keepers: int = option(0, "1 if a kill spares the keeper, so that open files carry over")
     workers: int = option(0, "worker threads of each daemon; 0 leaves that to the daemon")

@@ -88,8 +88,9 @@ class Handle:
 
 
 class History:
-    def __init__(self, settings, entries, small_file_calls=()):
+    def __init__(self, settings, entries, small_file_calls=(), snapshot_calls=()):
         self.settings, self.entries, self.small_file_calls = settings, entries, small_file_calls
+        self.snapshot_calls = snapshot_calls
         self.by_kind = collections.defaultdict(list)
         self.by_file = collections.defaultdict(list)
         self.handles = {}

@@ -16,6 +16,7 @@ from history.checks import (
     progress,
     resumes,
     small_files,
+    snapshots,
     space,
 )
 from history.checks.history import History, Violation
@@ -123,6 +124,7 @@ CHECKS = [
     deadlines.check_takeovers,
     commands.check_caps,
     small_files.check_all,
+    snapshots.check_snapshots,
 ]
 
 
@@ -172,8 +174,8 @@ def judge(history):
 def judge_folder(folder):
     gc.disable()  # it would walk millions of entries again and again
     try:
-        calls = record.load(Path(folder, record.SMALL_FILES))
-        verdict = judge(History(Settings.load(folder), record.load(folder), calls))
+        apart = [record.load(Path(folder, each)) for each in (record.SMALL_FILES, record.SNAPSHOTS)]
+        verdict = judge(History(Settings.load(folder), record.load(folder), *apart))
     finally:
         gc.enable()
     Path(folder, "verdict.txt").write_text(f"{verdict}\n")

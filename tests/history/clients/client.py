@@ -14,6 +14,7 @@ from history.clients.mount import file_id
 from history.clients.multi_host import UnalignedWriter, VolumeFiller
 from history.clients.resumed_guests import GuestRunner
 from history.clients.shared_images import HandoffUser, ReadOnlySharer, SequentialWriter
+from history.clients.snapshots import SnapshottedGuest
 from history.clients.users import (
     BusyGuest,
     Contender,
@@ -37,7 +38,8 @@ def multi_host_users(settings):
     users += [HandoffUser, ReadOnlySharer, SequentialWriter] * settings.shared_images
     users += [GuestRunner] * (settings.hosts * settings.resumed_guests)
     users += [MigratingGuestWithoutLocks] * settings.migrating_guests
-    return users + [MigratingGuestWithLocks] * (2 * settings.migrating_guests * settings.file_exports)
+    users += [MigratingGuestWithLocks] * (2 * settings.migrating_guests * settings.file_exports)
+    return users + [SnapshottedGuest] * settings.snapshots
 
 
 class Client:

@@ -85,10 +85,11 @@ class Inspector:
             time.sleep(0.2)
 
     def reserve(self, image, wanted):
-        reached, step = 0, 4 * GIB
+        """Once there have been snapshots, only writes get the last 2%, and zeroing is one."""
+        reached, step, take = 0, 4 * GIB, image.zero if self.settings.snapshots else image.reserve
         while (step := min(step, wanted - reached) // MIB * MIB) > 0:
             try:
-                self.patiently(image.reserve, reached, step)
+                self.patiently(take, reached, step)
                 reached += step
             except OSError as error:
                 if error.errno != errno.ENOSPC:

@@ -1,0 +1,72 @@
+"""The check of snapshots goes red on a record with one false fact."""
+
+import pytest
+
+from history.checks.history import History
+from history.checks.snapshots import check_snapshots
+from history.checks.stories import BLOCK, Story
+from history.clients.stamps import ZEROS
+
+DISKS = A, B = 0xA, 0xB
+
+
+class Guest(Story):
+    """It writes `before`, then A and B during snapshot "s", and then `after`."""
+
+    def __init__(self):
+        super().__init__()
+        self.disks = {file: self.open("h0", file=file, path=f"guest/{file:x}.1") for file in DISKS}
+        self.before = self.disks[A].write()
+        command = self.add("h1", "create_snapshot", path="guest", target="s")
+        self.time = command.start
+        self.first, self.second = self.disks[A].write(), self.disks[B].write()
+        command.end = self.time + 0.0005
+        self.after = self.disks[B].write()
+
+    def finds(self, in_a, in_b):
+        for file, content in zip(DISKS, (in_a, in_b)):
+            self.open("h1", file=file, path=f"guest/{file:x}.1@s").read(content)
+        return self
+
+    def rolls_back(self, error=""):
+        self.add("h1", "rollback_snapshot", file=B, path="guest/b.1", target="s", error=error)
+
+    def promises_broken(self):
+        entries = sorted(self.entries, key=lambda entry: entry.start)
+        history = History(self.settings, [], snapshot_calls=entries)
+        return {violation.promise for violation in check_snapshots(history)}
+
+
+@pytest.mark.parametrize("in_a, in_b, is_right", [
+    ("before", None, True), ("first", None, True), ("first", "second", True),
+    (None, None, False), ("before", "second", False), ("first", "after", False),
+])
+def test_only_an_instant_of_the_command_passes(in_a, in_b, is_right):
+    guest = Guest()
+    guest.finds(*(getattr(guest, name) if name else ZEROS for name in (in_a, in_b)))
+    assert guest.promises_broken() == (set() if is_right else {"P11"})
+
+
+def test_a_snapshot_may_not_change():
+    guest = Guest()
+    assert guest.finds(guest.before, ZEROS).finds(guest.first, ZEROS).promises_broken() == {"P11"}
+
+
+def test_a_snapshot_may_not_vanish():
+    guest = Guest()
+    guest.open("h1", file=A, path="guest/a.1@s", error="ENOENT")
+    assert guest.promises_broken() == {"P11"}
+
+
+@pytest.mark.parametrize("content, is_right", [("second", True), ("after", False)])
+def test_a_rollback_brings_back_the_snapshot(content, is_right):
+    guest = Guest()
+    guest.finds(guest.first, guest.second).rolls_back()
+    guest.disks[B].do("read", length=BLOCK, result=[[BLOCK, getattr(guest, content)]])
+    assert guest.promises_broken() == (set() if is_right else {"P11"})
+
+
+def test_a_failure_needs_a_fault():
+    guest = Guest()
+    guest.rolls_back(error="it is in use")
+    assert guest.promises_broken() == {"P8"}

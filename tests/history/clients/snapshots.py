@@ -1,0 +1,128 @@
+"""With `--snapshots`: a guest writes two disks, one write at a time, while other hosts snapshot
+both. It goes from host to host, and at times is rolled back in between. Its record lies apart."""
+
+import concurrent.futures
+import contextlib
+import functools
+import os
+import shutil
+import time
+from pathlib import Path
+
+from history.clients.export import ExportedImage
+from history.clients.mount import Mount, run_atsfs
+from history.clients.multi_host import MultiHostUser
+from history.record import SNAPSHOTS, Recorder
+from history.settings import KIB, MIB
+
+PAGE = 4 * KIB
+PLACES = (0, PAGE, MIB, 2 * MIB + PAGE)
+VISITS, SNAPSHOTS_PER_VISIT, MOST_KEPT = 5, 2, 3
+
+
+class SnapshottedGuest(MultiHostUser):
+    def __init__(self, settings, folder, number):
+        super().__init__(settings, folder, number)
+        self.recorder = functools.cache(lambda host: Recorder(Path(folder, SNAPSHOTS), host, self.clock))
+        self.directory, self.disks, self.kept, self.names = f"snapshots{number}", [], [], 0
+
+    def live(self):
+        """However slow the run, it takes, reads, rolls back to and deletes at least one snapshot."""
+        self.clock.sleep_until(self.settings.begin)
+        while True:
+            self.insist(self.create_disks)
+            for visit in range(VISITS):
+                if self.kept and self.stopped():
+                    break
+                self.insist(self.visit)
+                self.read_all()
+                if visit == 0 or self.choices.random() < 0.3:
+                    self.roll_back(self.choices.choice(self.kept))
+                while len(self.kept) > MOST_KEPT:
+                    name = self.kept.pop(self.choices.randrange(len(self.kept)))
+                    with contextlib.suppress(OSError), self.plain_mount() as mount:
+                        self.command(mount, "delete", self.directory, name, "-r")
+            self.insist(self.read_disks)
+            self.insist(self.delete_disks)
+            if self.stopped():
+                return
+
+    def plain_mount(self):
+        host = self.choices.choice(self.settings.names)
+        return Mount(self.recorder(host), f"{self.folder}/{host}/mnt")
+
+    def insist(self, action, *arguments):
+        while True:
+            try:
+                with self.plain_mount() as mount:
+                    return action(mount, *arguments)
+            except OSError:
+                if self.clock.now() > self.settings.end + self.settings.reclaim_deadline:
+                    raise
+                time.sleep(0.2)
+
+    def command(self, mount, verb, path, name, *options, **fields):
+        with mount.recorder.request(verb + "_snapshot", path=path, target=name, **fields):
+            run_atsfs("snapshot", verb, *options, f"{mount.mountpoint}/{path}@{name}")
+
+    def create_disks(self, mount):
+        self.delete_disks(mount)
+        os.mkdir(self.directory, dir_fd=mount.root)
+        self.disks, self.kept = [], []
+        for _ in range(2):
+            with mount.create(self.directory) as disk:
+                disk.truncate(3 * MIB)
+                disk.fsync()
+            self.disks.append(disk)
+
+    def delete_disks(self, mount):
+        with contextlib.suppress(FileNotFoundError):
+            os.stat(self.directory, dir_fd=mount.root)
+            run_atsfs("snapshot", "delete", "-r", "--all", f"{mount.mountpoint}/{self.directory}")
+            shutil.rmtree(self.directory, dir_fd=mount.root)
+
+    def visit(self, mount):
+        self.read_disks(mount)
+        is_exported = not self.stopped() and self.choices.random() < 0.5
+        with contextlib.ExitStack() as stack:
+            disks = [
+                stack.enter_context(
+                    ExportedImage(mount, disk.path, self.settings.end) if is_exported
+                    else mount.open(disk.path, os.O_RDWR | self.choices.choice([0, os.O_DIRECT])))
+                for disk in self.disks
+            ]
+            for disk in disks:
+                disk.write(0, PAGE)
+            taking = stack.enter_context(concurrent.futures.ThreadPoolExecutor(1)).submit(self.take)
+            while not taking.done():
+                self.choices.choice(disks).write(self.choices.choice(PLACES), PAGE)
+                time.sleep(self.settings.pace)
+            taking.result()
+
+    def take(self):
+        for _ in range(SNAPSHOTS_PER_VISIT):
+            self.names += 1
+            with self.plain_mount() as mount:
+                self.command(mount, "create", self.directory, f"s{self.names}", "-r")
+            self.kept.append(f"s{self.names}")
+
+    def read_disks(self, mount):
+        for disk in self.disks:
+            with mount.open(disk.path, os.O_RDWR | os.O_DIRECT) as image:
+                image.lock("lock")
+                for place in PLACES:
+                    image.read(place, PAGE)
+
+    def read_snapshot(self, mount, disk, name):
+        with mount.open(f"{disk.path}@{name}", os.O_RDONLY) as snapshot:
+            for place in PLACES:
+                snapshot.read(place, PAGE)
+
+    def read_all(self):
+        for name in self.kept:
+            for disk in self.disks:
+                self.insist(self.read_snapshot, disk, name)
+
+    def roll_back(self, name):
+        for disk in self.disks:
+            self.insist(functools.partial(self.command, file=disk.file), "rollback", disk.path, name)
