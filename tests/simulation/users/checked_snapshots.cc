@@ -4,48 +4,6 @@
 #include "map/snapshots.h"
 
 namespace atsfs::sim {
-namespace {
-
-constexpr uint64_t read_bytes = 2 * page_bytes;
-
-struct Found {
-  Bytes bytes = Bytes(read_bytes);
-  uint64_t next_data = 0;
-};
-
-Task<Result<Found>> read_through(Content& content, std::string name, uint64_t offset) {
-  CO_TRY(co_await content.map()->load_index());
-  const SnapshotTable& table = content.map()->epochs().table();
-  if (!table.find(name)) co_return fail(Code::not_found, "no such snapshot");
-  const SnapshotRow row = *table.find(name);
-  Found found;
-  const iovec into = as_iovec(found.bytes);
-  CO_ASSIGN(const uint64_t length, co_await content.read_snapshot(row, offset, {&into, 1}));
-  found.bytes.resize(length);
-  const Result<uint64_t> data = co_await content.seek_snapshot(row, offset, true);
-  if (!failed_with(data, Code::no_more_data)) CO_TRY(data);
-  found.next_data = data.value_or(std::max(offset, row.size));
-  if (!table.find(name)) co_return fail(Code::not_found, "it has been removed meanwhile");
-  co_return found;
-}
-
-Task<Result<Found>> read_on_any_host(Image& image, std::string name, uint64_t offset) {
-  HostSession& session = image.context().session;
-  const HostSession::Moment asked = session.moment();
-  if (const std::optional<Pass> pass = image.try_read()) {
-    const Result<Found> found = co_await read_through(**pass, name, offset);
-    CO_TRY(co_await session.vouch_for(asked));
-    co_return found;
-  }
-  CO_ASSIGN(const std::optional<View> view, co_await image.view());
-  if (!view) co_return fail(lease_is_changing());
-  const Result<Found> found = co_await read_through(*view->content, name, offset);
-  CO_ASSIGN(const bool is_true,
-            co_await image.views().is_still_true(*view, Views::Writers::must_be_the_same));
-  co_return is_true ? found : fail(lease_is_changing());
-}
-
-}  // namespace
 
 Status CheckedSnapshots::judge(Life& life, const CheckedFile& file, const std::string& what,
                                Status status) {
@@ -122,6 +80,19 @@ Task<Result<bool>> CheckedSnapshots::is_listed(Life& life, FileId file, std::str
   co_return is_there;
 }
 
+Task<> CheckedSnapshots::check_presence(Life& life, FileId file, std::string name, Interval read,
+                                        const Error* error) {
+  if (!taken_[file].contains(name)) co_return;
+  const Taken& taken = taken_[file][name];
+  if (error) {
+    // A reader may have opened a part of a group that was then replaced.
+    if (error->code != Code::not_found || taken.group.size() > 1) co_return;
+    const auto records = co_await read_file(life.volume().snapshots().context().session, file);
+    if (!records || !records->is_linked()) co_return;
+  }
+  if (!life.has_crashed()) taken.command->check_listing(file, read, !error);
+}
+
 void CheckedSnapshots::check_instant(FileId file, const std::string& name) {
   Reader taker = taken_.at(file).at(name).taker;
   // Until then an attempt's part of a group may be replaced.
@@ -141,16 +112,25 @@ void CheckedSnapshots::check_instant(FileId file, const std::string& name) {
 Task<Status> CheckedSnapshots::read(Life& life, CheckedFile& file, std::string name,
                                     uint64_t offset) {
   offset = round_down(offset, page_bytes);
-  const Result<Found> found = co_await read_on_any_host(file.handle().image(), name, offset);
+  const Moment began = referee_.now();
+  const auto found = co_await readers_.read(life, file.id(), name, offset);
+  co_await check_presence(life, file.id(), name, {began, referee_.now()}, error_of(found));
   CO_TRY(judge(life, file, fmt::format("read snapshot {} at {}", name, offset),
                found ? ok() : fail(found.error())));
   if (life.has_crashed()) co_return ok();
   reached("snapshot_was_read");
   Taken& taken = taken_.at(file.id()).at(name);
-  file.history().content.check_read(taken.taker, offset, read_bytes, found->bytes);
+  file.history().content.check_read(taken.taker, offset, SnapshotReaders::read_bytes, found->bytes);
   file.history().content.check_hole(taken.taker, offset, found->next_data);
   require(taken.seen.try_emplace(offset, found->bytes).first->second == found->bytes, "P1",
           "snapshot {} of file {} has changed at {}", name, file.id().index, offset);
+  // Any other snapshot will do as a base, earlier or later, and so will none.
+  const auto& all = taken_.at(file.id());
+  const size_t choice = ++comparisons_ % (all.size() + 1);
+  std::optional<std::string> base;
+  if (choice < all.size()) base = std::next(all.begin(), ptrdiff_t(choice))->first;
+  const Status compared = co_await readers_.check_changes(life, file.id(), base, name, offset);
+  (void)judge(life, file, "compare snapshot " + name, compared);
   co_return ok();
 }
 

@@ -7,6 +7,7 @@
 #include "tests/simulation/checkers/snapshot_history.h"
 #include "tests/simulation/dice.h"
 #include "tests/simulation/users/checked_file.h"
+#include "tests/simulation/users/snapshot_readers.h"
 #include "volume/snapshots.h"
 
 namespace atsfs::sim {
@@ -21,7 +22,7 @@ class CheckedSnapshots {
   Task<Status> take_group(Life& life, std::vector<FileId> targets, std::vector<FileId> files,
                           std::string name, SnapshotCall call = {});
   Task<Status> remove(Life& life, CheckedFile& file, std::string name);
-  // Code::not_found if the file has no such snapshot, and Code::not_ready if the read did not last.
+  // Code::not_found if the file has no such snapshot.
   Task<Status> read(Life& life, CheckedFile& file, std::string name, uint64_t offset);
   // Whether the file's table has it. That must fit the answers so far.
   Task<Result<bool>> is_listed(Life& life, FileId file, std::string name);
@@ -47,11 +48,16 @@ class CheckedSnapshots {
   Status judge(Life& life, const CheckedFile& file, const std::string& what, Status status);
 
   Status judge_command(Life& life, const std::string& what, Status status);
+  // A snapshot can be read just while it would be listed.
+  Task<> check_presence(Life& life, FileId file, std::string name, Interval read,
+                        const Error* error);
   Task<> look_at(Life& life, Spot spot, std::string name);
 
   Referee& referee_;
   uint64_t names_ = 0;
   std::map<FileId, std::map<std::string, Taken>> taken_;
+  SnapshotReaders readers_;
+  size_t comparisons_ = 0;
 };
 
 }  // namespace atsfs::sim

@@ -1,0 +1,56 @@
+#include "image/snapshot_space.h"
+
+#include <set>
+
+namespace atsfs {
+namespace {
+
+int64_t blocks_collected(const Versions& versions, const Viewers& viewers) {
+  int64_t freed = 0;
+  std::set<Epoch> given_a_block;
+  for (const Version& version : versions) {
+    if (!version.entry.is_live()) continue;
+    const Collection step = judge_version(versions, version, viewers);
+    freed += step.kind != Collection::Kind::keep;
+    if (step.kind == Collection::Kind::fill && !step.target.entry.is_live())
+      given_a_block.insert(step.target.epoch);
+  }
+  return freed - std::ssize(given_a_block);
+}
+
+// Those rows that no other viewer equals in this MiB. No other's deletion frees any of it.
+std::vector<size_t> lone_viewers(const Versions& versions, const Viewers& viewers) {
+  std::map<const Version*, std::vector<size_t>> by_newest;
+  for (size_t row = 0; row < viewers.others.size(); ++row)
+    by_newest[newest_seen(versions, viewers.others[row].sight)].push_back(row);
+  by_newest.erase(newest_seen(versions, viewers.image.value()));
+  std::vector<size_t> found;
+  for (const auto& [newest, rows] : by_newest) {
+    if (newest && rows.size() == 1) found.push_back(rows[0]);
+  }
+  return found;
+}
+
+}  // namespace
+
+Task<Result<std::vector<uint64_t>>> space_freed_by_deleting(SnapshotView& view) {
+  const Viewers all = Viewers::of(view.table(), view.root().has_origin());
+  std::vector<Viewers> without(all.others.size(), all);
+  for (size_t row = 0; row < without.size(); ++row)
+    without[row].others.erase(without[row].others.begin() + ptrdiff_t(row));
+
+  std::vector<uint64_t> bytes(without.size());
+  for (LogicalBlock logical = view.skip_unchanged({}); logical < logical_end && !bytes.empty();
+       logical = view.skip_unchanged(logical + 1)) {
+    CO_ASSIGN(const Versions versions, co_await view.versions(logical));
+    if (versions.empty() || versions[0].plane == Plane{}) continue;
+    const int64_t anyway = blocks_collected(versions, all);
+    for (const size_t row : lone_viewers(versions, all)) {
+      const int64_t more = blocks_collected(versions, without[row]) - anyway;
+      bytes[row] += std::max<int64_t>(more, 0) * block_bytes;
+    }
+  }
+  co_return bytes;
+}
+
+}  // namespace atsfs
