@@ -99,10 +99,14 @@ class FuseService final : public Service {
     filesystem_->files.wake_waiters();
     co_await readers_->join();
     (void)co_await requests_.join();
+    filesystem_->snapshot_nodes.drop_readers();
     co_await filesystem_->files.close_all();
   }
 
-  void note_fence() override { filesystem_->files.note_fence(); }
+  void note_fence() override {
+    filesystem_->files.note_fence();
+    filesystem_->snapshot_nodes.drop_readers();
+  }
   void list_guests_handles(FileId file, std::vector<Handle*>& handles) override {
     filesystem_->files.list_guests_handles(file, handles);
   }

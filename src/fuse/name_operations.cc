@@ -66,13 +66,18 @@ Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
     co_return request.reply_node(*node, found);
   }
   CO_TRY(co_await volume->check_access(file_id(parent), right_to_search, request.caller()));
-  CO_ASSIGN(Attributes attributes, co_await volume->lookup(file_id(parent), name));
+  const Result<Attributes> found = co_await volume->lookup(file_id(parent), name);
+  if (failed_with(found, Code::not_found))
+    co_return co_await look_up_snapshot(request, *volume, file_id(parent), name);
+  CO_ASSIGN(const Attributes attributes, found);
   request.filesystem.failures.remember(attributes.id, file_id(parent), name);
   co_return request.reply_entry(attributes);
 }
 
 void forget(fuse_req_t raw, fuse_ino_t inode, uint64_t lookups) {
-  Request(raw).filesystem.nodes.forget(inode, lookups);
+  Filesystem& filesystem = Request(raw).filesystem;
+  filesystem.nodes.forget(inode, lookups);
+  filesystem.snapshot_nodes.forget(inode, lookups);
   fuse_reply_none(raw);
 }
 
@@ -160,8 +165,12 @@ Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
   if (is_done) co_await volume->finish_name_change(file_id(parent), name);
+  Status status;
   if (!is_done)
-    CO_TRY(co_await volume->unlink(file_id(parent), name, &request.note.commit, request.caller()));
+    status = co_await volume->unlink(file_id(parent), name, &request.note.commit, request.caller());
+  if (failed_with(status, Code::not_found))
+    co_return co_await refuse_to_unlink(request, *volume, file_id(parent), name);
+  CO_TRY(status);
   co_return request.reply_done();
 }
 

@@ -25,24 +25,6 @@ void split_time(WallTime time, uint64_t& seconds, uint32_t& nanoseconds) {
   nanoseconds = (time - whole).count();
 }
 
-fuse_attr to_kernel(const Attributes& attributes) {
-  fuse_attr result{
-      .ino = attributes.id.inode_number(),
-      .size = attributes.size,
-      .blocks = divide_up(attributes.allocated_bytes, 512),
-      .mode =
-          attributes.ownership.mode | (attributes.kind == FileKind::directory ? S_IFDIR : S_IFREG),
-      .nlink = attributes.linked,  // for a directory, 1 means that subdirectories are not counted
-      .uid = attributes.ownership.user,
-      .gid = attributes.ownership.group,
-      .blksize = block_bytes,
-  };
-  split_time(attributes.accessed, result.atime, result.atimensec);
-  split_time(attributes.modified, result.mtime, result.mtimensec);
-  split_time(attributes.changed, result.ctime, result.ctimensec);
-  return result;
-}
-
 template <typename Answer>
 bool send(fuse_req_t request, const Answer& answer) {
   return fuse_reply_buf(request, reinterpret_cast<const char*>(&answer), sizeof answer) == 0;
@@ -106,6 +88,24 @@ Task<Program> by_command_line(Request request, Process caller) {
 }
 
 }  // namespace
+
+fuse_attr to_kernel(const Attributes& attributes) {
+  fuse_attr result{
+      .ino = attributes.id.inode_number(),
+      .size = attributes.size,
+      .blocks = divide_up(attributes.allocated_bytes, 512),
+      .mode =
+          attributes.ownership.mode | (attributes.kind == FileKind::directory ? S_IFDIR : S_IFREG),
+      .nlink = attributes.linked,  // for a directory, 1 means that subdirectories are not counted
+      .uid = attributes.ownership.user,
+      .gid = attributes.ownership.group,
+      .blksize = block_bytes,
+  };
+  split_time(attributes.accessed, result.atime, result.atimensec);
+  split_time(attributes.modified, result.mtime, result.mtimensec);
+  split_time(attributes.changed, result.ctime, result.ctimensec);
+  return result;
+}
 
 Task<std::shared_ptr<Volume>> Request::volume() const {
   Host& host = filesystem.host;

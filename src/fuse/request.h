@@ -23,6 +23,7 @@
 #include "fuse/open_files.h"
 #include "fuse/read_answers.h"
 #include "fuse/size_refresher.h"
+#include "fuse/snapshot_files.h"
 #include "machine/programs.h"
 #include "restart/page_expiry.h"
 
@@ -50,6 +51,7 @@ struct Filesystem {
   BufferPool copy_buffers;  // apart, because a copy may hold one while it waits for space or a peer
   OpenFiles files;
   Nodes nodes;
+  SnapshotNodes snapshot_nodes{kept};
   AdmittedWrites admitted_writes{nodes};
   Notices notices{host.loop()};
   PageExpiry* page_expiry = nullptr;  // the KeptMount's
@@ -124,6 +126,8 @@ class Request {
   RequestNote& note = buffer.note;
   const Instant arrived = filesystem.host.loop().now();
 };
+
+fuse_attr to_kernel(const Attributes& attributes);
 
 // Of a directory.
 inline FileId file_id(fuse_ino_t inode) { return FileId::from_inode_number(inode); }

@@ -14,7 +14,7 @@
 
 namespace atsfs {
 
-enum class Shelf : uint32_t { history, greeting, openings, locks, nodes };
+enum class Shelf : uint32_t { history, greeting, openings, locks, nodes, snapshots };
 
 class KeptRecords {
  public:
