@@ -73,6 +73,16 @@ Status create_snapshots(const std::vector<std::filesystem::path>& targets, const
   return ok();
 }
 
+Status create_snapshot_of(int file, const std::filesystem::path& directory, const std::string& name,
+                          SnapshotIdentity identity) {
+  ASSIGN(const uint64_t inode, inode_at(fmt::format("/proc/self/fd/{}", file)));
+  TRY(call(directory, {{"command", "snapshot-create"},
+                       {"name", name},
+                       {"identity", identity.value},
+                       {"inodes", {inode}}}));
+  return ok();
+}
+
 Status delete_snapshot(const SnapshotPath& snapshot) {
   return call_about(snapshot, "snapshot-delete");
 }

@@ -21,6 +21,9 @@ Result<SnapshotPath> parse_snapshot_path(const std::string& text);
 // One instant of them all. A directory stands for every file below it.
 Status create_snapshots(const std::vector<std::filesystem::path>& targets, const std::string& name,
                         std::optional<SnapshotIdentity> identity = std::nullopt);
+// Of a file that has no name yet, on the volume of `directory`.
+Status create_snapshot_of(int file, const std::filesystem::path& directory, const std::string& name,
+                          SnapshotIdentity identity);
 Status delete_snapshot(const SnapshotPath& snapshot);
 // Of a file, or of every file below a directory; with no name, all. Returns how many.
 Result<uint64_t> delete_snapshots(const std::filesystem::path& target,

@@ -16,6 +16,16 @@ namespace {
 
 constexpr int copier_threads = 8;
 
+Status transfer(auto call, int file, auto bytes, uint64_t offset, std::string_view action) {
+  for (size_t done = 0; done < bytes.size();) {
+    ssize_t count = call(file, &bytes[done], bytes.size() - done, off_t(offset + done));
+    if (count < 0) return fail_with_errno(Code::io, "cannot {}", action);
+    if (count == 0) return fail(Code::io, "the source shrank during the copy");
+    done += count;
+  }
+  return ok();
+}
+
 class SparseCopy {
  public:
   SparseCopy(int from, std::optional<int> to, uint64_t size) : from_(from), to_(to), size_(size) {}
@@ -70,24 +80,13 @@ class SparseCopy {
       ASSIGN(uint64_t offset, next_block());
       if (offset >= size_) return ok();
       std::span block(buffer.data(), std::min(block_bytes, size_ - offset));
-      TRY(transfer(pread, from_, block, offset, "read the source"));
+      TRY(read_all(from_, block, offset, "read the source"));
       if (is_all_zeros(block)) continue;
       digest_ += XXH3_64bits_withSeed(block.data(), block.size(), offset);
       if (!to_) continue;
-      TRY(transfer(pwrite, *to_, block, offset, "write the copy"));
+      TRY(write_all(*to_, block, offset, "write the copy"));
       written_ += block.size();
     }
-  }
-
-  static Status transfer(auto call, int file, std::span<uint8_t> bytes, uint64_t offset,
-                         std::string_view action) {
-    for (size_t done = 0; done < bytes.size();) {
-      ssize_t count = call(file, &bytes[done], bytes.size() - done, off_t(offset + done));
-      if (count < 0) return fail_with_errno(Code::io, "cannot {}", action);
-      if (count == 0) return fail(Code::io, "the source shrank during the copy");
-      done += count;
-    }
-    return ok();
   }
 
   int from_;
@@ -100,6 +99,15 @@ class SparseCopy {
 };
 
 }  // namespace
+
+Status read_all(int file, std::span<uint8_t> into, uint64_t offset, std::string_view action) {
+  return transfer(pread, file, into, offset, action);
+}
+
+Status write_all(int file, std::span<const uint8_t> from, uint64_t offset,
+                 std::string_view action) {
+  return transfer(pwrite, file, from, offset, action);
+}
 
 Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size, const CopyObserver& observe) {
   // First, because the kernel does not run writes past the end in parallel.

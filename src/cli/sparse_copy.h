@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "base/result.h"
 
@@ -15,6 +16,10 @@ struct CopyProgress {
 
 // Is called on the caller's thread, a few times a second. A failure ends the work.
 using CopyObserver = std::function<Status(CopyProgress)>;
+
+// A failure says "cannot `action`".
+Status read_all(int file, std::span<uint8_t> into, uint64_t offset, std::string_view action);
+Status write_all(int file, std::span<const uint8_t> from, uint64_t offset, std::string_view action);
 
 Result<CopyProgress> copy_sparsely(int from, int to, uint64_t size, const CopyObserver& observe);
 // Reads as a copy would, for the digest.

@@ -11,29 +11,29 @@ namespace atsfs::cli {
 namespace fs = std::filesystem;
 namespace {
 
-// One that we may write to but not read cannot be synced, which is no failure of the copy.
-bool sync_directory(const fs::path& path) {
-  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY));
-  return !directory || fsync(directory.number()) == 0;
-}
-
 bool exchange(const fs::path& one, const fs::path& other) {
   return renameat2(AT_FDCWD, one.c_str(), AT_FDCWD, other.c_str(), RENAME_EXCHANGE) == 0;
 }
 
 }  // namespace
 
+bool sync_directory(const fs::path& path) {
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY));
+  return !directory || fsync(directory.number()) == 0;
+}
+
 StagedFile::StagedFile(const fs::path& path)
     : path_(fs::absolute(path)),
       hidden_path_(path_.parent_path() / fmt::format(".atsfs-cp-{:08x}", std::random_device()())) {}
 
-Result<std::unique_ptr<StagedFile>> StagedFile::create(const fs::path& path, mode_t mode) {
+Result<std::unique_ptr<StagedFile>> StagedFile::create(const fs::path& path, mode_t mode,
+                                                       int access) {
   std::unique_ptr<StagedFile> file(new StagedFile(path));
   file->descriptor_ =
-      FileDescriptor(open(file->path_.parent_path().c_str(), O_TMPFILE | O_WRONLY, mode));
+      FileDescriptor(open(file->path_.parent_path().c_str(), O_TMPFILE | access, mode));
   if (!file->descriptor_ && errno == EOPNOTSUPP) {
     file->descriptor_ =
-        FileDescriptor(open(file->hidden_path_.c_str(), O_CREAT | O_EXCL | O_WRONLY, mode));
+        FileDescriptor(open(file->hidden_path_.c_str(), O_CREAT | O_EXCL | access, mode));
     file->has_hidden_name_ = bool(file->descriptor_);
   }
   if (!file->descriptor_) {

@@ -4,6 +4,7 @@
 // or the kernel lacks O_TMPFILE, it has a hidden name beside the final one.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -15,9 +16,13 @@
 
 namespace atsfs::cli {
 
+// One that we may write to but not read cannot be synced, which is no failure of the copy.
+bool sync_directory(const std::filesystem::path& path);
+
 class StagedFile {
  public:
-  static Result<std::unique_ptr<StagedFile>> create(const std::filesystem::path& path, mode_t mode);
+  static Result<std::unique_ptr<StagedFile>> create(const std::filesystem::path& path, mode_t mode,
+                                                    int access = O_WRONLY);
   StagedFile(const StagedFile&) = delete;
   ~StagedFile();
 

@@ -1,6 +1,7 @@
 // The control socket's commands that concern the volume as a whole.
 #include <functional>
 
+#include "daemon/backup_commands.h"
 #include "daemon/daemon.h"
 #include "daemon/guest_commands.h"
 #include "daemon/snapshot_commands.h"
@@ -84,6 +85,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   add_guest_commands(daemon);
   add_snapshot_commands(daemon);
+  add_backup_commands(daemon);
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
   daemon.add_command("quota", std::bind_front(&CapWatch::quota, &daemon.cap_watch()));
   daemon.add_command("protect", std::bind_front(protect, &daemon));

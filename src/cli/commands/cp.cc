@@ -7,83 +7,25 @@
 
 #include <random>
 
-#include "base/file_descriptor.h"
 #include "base/hooks.h"
 #include "cli/command.h"
+#include "cli/file_holds.h"
+#include "cli/listed_snapshots.h"
+#include "cli/progress_line.h"
 #include "cli/source_watch.h"
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
 #include "layout/caps.h"
-#include "locks/byte_locks.h"
 
 namespace atsfs::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using Clock = std::chrono::steady_clock;
 
 struct Options {
   std::string from, to;
   bool force = false, progress = false;
 };
-
-// The kernel tells atsfs of a close only later, so locks that are left to that outlive the command.
-struct LockedFile : FileDescriptor {
-  using FileDescriptor::FileDescriptor;
-  LockedFile() = default;
-  LockedFile(LockedFile&&) = default;
-  LockedFile& operator=(LockedFile&& other) noexcept {
-    std::swap<FileDescriptor>(*this, other);
-    return *this;
-  }
-  ~LockedFile() {
-    flock all{.l_type = F_UNLCK};
-    if (*this) fcntl(number(), F_OFD_SETLK, &all);
-  }
-};
-
-// On atsfs this sees only the guests of this host. The lease stands for the others.
-bool has_writing_guest(int file) {
-  flock writer{.l_type = F_WRLCK, .l_start = qemu_writes.first, .l_len = 1};
-  return fcntl(file, F_OFD_GETLK, &writer) == 0 && writer.l_type != F_UNLCK;
-}
-
-Error being_written(const std::string& path) {
-  return {Code::busy,
-          path + " is being written. Stop its guest first; `atsfs ls` names the holder"};
-}
-
-// Takes the lock that QEMU takes on a backing file. On atsfs it keeps other hosts from writing.
-Status keep_writers_out(int file, const std::string& path) {
-  flock forbid{.l_type = F_RDLCK, .l_start = qemu_forbids_writers.first, .l_len = 1};
-  if (fcntl(file, F_OFD_SETLK, &forbid) != 0) {
-    if (errno == EAGAIN || errno == EACCES) return fail(being_written(path));
-    const bool has_no_locks = errno == ENOLCK || errno == EINVAL || errno == EOPNOTSUPP;
-    const auto refusal = fail_with_errno(Code::io, "cannot lock {}", path);
-    if (!has_no_locks || is_on_atsfs(file)) return refusal;
-  }
-  return has_writing_guest(file) ? fail(being_written(path)) : ok();
-}
-
-// Its guest would go on, and lose all that it wrote to a file that no longer has a name. On atsfs
-// none can start while the result is open.
-Result<LockedFile> hold_for_replacement(const fs::path& path) {
-  LockedFile file(open(path.c_str(), O_RDONLY));
-  if (!file && errno == ENOENT) return file;
-  if (!file) return fail_with_errno(Code::io, "cannot tell whether {} is in use", path.string());
-  TRY(keep_writers_out(file.number(), path));
-  if (!is_on_atsfs(file.number())) {
-    if (is_open_for_writing(file.number())) return fail(being_written(path));
-    return file;
-  }
-  flock replacing{.l_type = F_RDLCK, .l_start = replacement_byte.first, .l_len = 1};
-  if (fcntl(file.number(), F_OFD_SETLK, &replacing) != 0)
-    return fail_with_errno(Code::busy, "cannot lock {}", path.string());
-  const std::optional<LocalWriters> writers = find_local_writers(file.number());
-  if (writers == LocalWriters::program || writers == LocalWriters::guest)
-    return fail(being_written(path));
-  return file;
-}
 
 // An image that is restored from a backup is still the same guest's disk, and no other's to read.
 Status inherit_ownership(int replaced, int copy, const fs::path& path) {
@@ -105,15 +47,6 @@ Status inherit_caps(const fs::path& replaced, int copy) {
   return fail_with_errno(Code::io, "cannot keep the limit of {}", replaced.string());
 }
 
-void show_progress(CopyProgress progress, Duration elapsed) {
-  double seconds = in_seconds(elapsed);
-  say(stderr, "\r{:3.0f}%  {} of {}, {} written, {}/s    ",
-      100.0 * double(progress.position) / double(std::max<uint64_t>(progress.size, 1)),
-      format_size(progress.position), format_size(progress.size),
-      format_size(progress.written_bytes),
-      format_size(uint64_t(double(progress.written_bytes) / seconds)));
-}
-
 Result<fs::path> choose_destination(const Options& options) {
   std::error_code ignored;
   fs::path to = options.to;
@@ -127,7 +60,12 @@ Result<fs::path> choose_destination(const Options& options) {
   if (!fs::is_regular_file(to, ignored))
     return fail(Code::invalid, "{} is not a file", to.string());
   if (!options.force) return fail(Code::exists, "{} exists. --force replaces it", to.string());
-  TRY(hold_for_replacement(to));  // only to fail early
+  TRY(hold_for_replacement(to));  // these two only to fail early
+  if (const auto snapshots = list_snapshots(to); snapshots && !snapshots->empty()) {
+    return fail(Code::not_permitted,
+                "{} has snapshots, which would be lost. Copy to another name, or delete them first",
+                to.string());
+  }
   std::error_code error;
   const fs::path image = fs::canonical(to, error);  // and not a link to it
   if (error) return fail(Code::io, "cannot follow {}: {}", to.string(), error.message());
@@ -146,10 +84,9 @@ Status copy_consistently(int from, int to, const Options& options) {
   const off_t size = lseek(from, 0, SEEK_END);
   if (size < 0) return fail_with_errno(Code::io, "cannot seek in {}", options.from);
 
-  const bool verbose = options.progress || isatty(STDERR_FILENO);
-  const Clock::time_point started = Clock::now();
+  ProgressLine line(options.progress);
   auto observe = [&](CopyProgress progress) -> Status {
-    if (verbose) show_progress(progress, Clock::now() - started);
+    line.update(progress);
     ASSIGN(const bool looks_the_same, watch.look());
     return looks_the_same ? ok() : fail(changed_meanwhile(options.from));
   };
@@ -158,7 +95,7 @@ Status copy_consistently(int from, int to, const Options& options) {
 
   if (!watch.is_certain()) drop_cache();
   const Result<CopyProgress> copied = copy_sparsely(from, to, size, observe);
-  if (verbose) say(stderr, "\n");
+  line.end();
   TRY(copied);
   const bool may_have_changed = !watch.end() && guard("uncertain_source_is_read_again");
   if (!may_have_changed) return ok();
@@ -166,10 +103,10 @@ Status copy_consistently(int from, int to, const Options& options) {
   if (!looks_the_same) return fail(changed_meanwhile(options.from));
 
   // What two readings in a row agree on was all there in between.
-  if (verbose) say(stderr, "Reading it again, since something could have written to it\n");
+  if (line.is_shown()) say(stderr, "Reading it again, since something could have written to it\n");
   drop_cache();
   const Result<CopyProgress> again = read_sparsely(from, size, observe);
-  if (verbose) say(stderr, "\n");
+  line.end();
   TRY(again);
   return again->digest == copied->digest ? ok() : fail(changed_meanwhile(options.from));
 }
@@ -182,16 +119,8 @@ Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& pat
   const fs::path spare =
       path.parent_path() / fmt::format("atsfs-replaced-{:08x}", std::random_device()());
   bool has_spare_name = false;
-  auto is_held = [&](const fs::path& name) {
-    struct stat old, named;
-    return fstat(held.number(), &old) == 0 && stat(name.c_str(), &named) == 0 &&
-           old.st_ino == named.st_ino;
-  };
   auto last_look = [&]() -> Status {
-    if (!is_held(path)) {
-      return fail(Code::busy, "{} was moved or replaced meanwhile; look at it, and retry",
-                  path.string());
-    }
+    TRY(check_still_named(held.number(), path));
     if (is_guarded) return ok();
     if (is_open_for_writing(held.number())) return fail(being_written(path));
     copy.keep_replaced_as(spare);
@@ -200,7 +129,7 @@ Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& pat
   };
   const Status committed = copy.commit(true, last_look);
   if (!has_spare_name) return committed;
-  if (!is_held(path) && is_open_for_writing(held.number())) {
+  if (!check_still_named(held.number(), path) && is_open_for_writing(held.number())) {
     return fail(Code::busy,
                 "{} was opened for writing just as it was replaced. That program has the old file, "
                 "which is now {}",

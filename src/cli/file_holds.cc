@@ -1,0 +1,79 @@
+#include "cli/file_holds.h"
+
+#include <sys/stat.h>
+
+#include "cli/source_watch.h"
+#include "locks/byte_locks.h"
+
+namespace atsfs::cli {
+
+namespace fs = std::filesystem;
+namespace {
+
+// On atsfs this sees only the guests of this host. The lease stands for the others.
+bool has_another_locked(int file, ByteRange byte) {
+  flock other{.l_type = F_WRLCK, .l_start = off_t(byte.first), .l_len = 1};
+  return fcntl(file, F_OFD_GETLK, &other) == 0 && other.l_type != F_UNLCK;
+}
+
+// False if another stands in the way. A filesystem that has no locks grants it.
+Result<bool> lock_as_qemu(int file, ByteRange byte, const std::string& path) {
+  flock wanted{.l_type = F_RDLCK, .l_start = off_t(byte.first), .l_len = 1};
+  if (fcntl(file, F_OFD_SETLK, &wanted) == 0) return true;
+  if (errno == EAGAIN || errno == EACCES) return false;
+  const bool has_no_locks = errno == ENOLCK || errno == EINVAL || errno == EOPNOTSUPP;
+  const auto refusal = fail_with_errno(Code::io, "cannot lock {}", path);
+  if (!has_no_locks || is_on_atsfs(file)) return refusal;
+  return true;
+}
+
+}  // namespace
+
+Error being_written(const std::string& path) {
+  return {Code::busy,
+          path + " is being written. Stop its guest first; `atsfs ls` names the holder"};
+}
+
+Status keep_writers_out(int file, const std::string& path) {
+  ASSIGN(const bool is_locked, lock_as_qemu(file, qemu_forbids_writers, path));
+  return !is_locked || has_another_locked(file, qemu_writes) ? fail(being_written(path)) : ok();
+}
+
+Result<LockedFile> hold_for_replacement(const fs::path& path) {
+  LockedFile file(open(path.c_str(), O_RDONLY));
+  if (!file && errno == ENOENT) return file;
+  if (!file) return fail_with_errno(Code::io, "cannot tell whether {} is in use", path.string());
+  TRY(keep_writers_out(file.number(), path));
+  if (!is_on_atsfs(file.number())) {
+    if (is_open_for_writing(file.number())) return fail(being_written(path));
+    return file;
+  }
+  flock replacing{.l_type = F_RDLCK, .l_start = replacement_byte.first, .l_len = 1};
+  if (fcntl(file.number(), F_OFD_SETLK, &replacing) != 0)
+    return fail_with_errno(Code::busy, "cannot lock {}", path.string());
+  const std::optional<LocalWriters> writers = find_local_writers(file.number());
+  if (writers == LocalWriters::program || writers == LocalWriters::guest)
+    return fail(being_written(path));
+  return file;
+}
+
+Result<LockedFile> hold_for_writing(const fs::path& path) {
+  TRY(hold_for_replacement(path));  // only that can tell a writer with no lock from ourselves
+  LockedFile file(open(path.c_str(), O_RDWR));
+  if (!file) return fail_with_errno(Code::io, "cannot write {}", path.string());
+  ASSIGN(const bool is_locked, lock_as_qemu(file.number(), qemu_writes, path));
+  if (!is_locked || has_another_locked(file.number(), qemu_forbids_writers))
+    return fail(Code::busy, "{} is in use; stop what has it open", path.string());
+  TRY(keep_writers_out(file.number(), path));
+  return file;
+}
+
+Status check_still_named(int file, const fs::path& path) {
+  struct stat held, named;
+  if (fstat(file, &held) == 0 && stat(path.c_str(), &named) == 0 && held.st_ino == named.st_ino)
+    return ok();
+  return fail(Code::busy, "{} was moved or replaced meanwhile; look at it, and retry",
+              path.string());
+}
+
+}  // namespace atsfs::cli

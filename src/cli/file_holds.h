@@ -1,0 +1,40 @@
+// How a command keeps guests off a file that it copies, replaces or writes: by QEMU's own locks.
+#pragma once
+
+#include <fcntl.h>
+
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+namespace atsfs::cli {
+
+// The kernel tells atsfs of a close only later, so locks that are left to that outlive the command.
+struct LockedFile : FileDescriptor {
+  using FileDescriptor::FileDescriptor;
+  LockedFile() = default;
+  LockedFile(LockedFile&&) = default;
+  LockedFile& operator=(LockedFile&& other) noexcept {
+    std::swap<FileDescriptor>(*this, other);
+    return *this;
+  }
+  ~LockedFile() {
+    flock all{.l_type = F_UNLCK};
+    if (*this) fcntl(number(), F_OFD_SETLK, &all);
+  }
+};
+
+Error being_written(const std::string& path);
+
+// Takes the lock that QEMU takes on a backing file. On atsfs it keeps other hosts from writing.
+Status keep_writers_out(int file, const std::string& path);
+// Its guest would go on, and lose all that it wrote to a file that no longer has a name. On atsfs
+// none can start while the result is open.
+Result<LockedFile> hold_for_replacement(const std::filesystem::path& path);
+// Opens it as a guest would. It fails while anybody writes the file, or has it as a backing file.
+Result<LockedFile> hold_for_writing(const std::filesystem::path& path);
+
+Status check_still_named(int file, const std::filesystem::path& path);
+
+}  // namespace atsfs::cli

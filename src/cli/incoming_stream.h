@@ -1,0 +1,41 @@
+// A stream from `atsfs send`, on its way into a file.
+#pragma once
+
+#include <cstdio>
+#include <memory>
+
+#include "layout/backup_stream.h"
+
+namespace atsfs::cli {
+
+class IncomingStream {
+ public:
+  // Reads the header, from where `descriptor` stands.
+  static Result<IncomingStream> open(int descriptor, bool shows_progress);
+
+  const StreamHeader& header() const { return decoder_.header(); }
+
+  // Only one of these three may be called, and once.
+  // Gives `file` the stream's size and writes to it, so a failure leaves that half done. A file
+  // that has the base's content, or is half done, then has the snapshot's.
+  Status apply_to(int file);
+  // Verifies all of it, keeps it in the empty file `spool`, and returns it from there.
+  Result<IncomingStream> spool_to(int spool);
+  Status skip() {
+    return read_records([](StreamRecord, const Bytes&) { return ok(); });
+  }
+
+ private:
+  using File = std::shared_ptr<std::FILE>;
+
+  IncomingStream(StreamDecoder decoder, bool shows_progress)
+      : decoder_(std::move(decoder)), shows_progress_(shows_progress) {}
+  static Result<File> buffered(int descriptor, const char* mode);
+  // For each record up to the end, and with that.
+  Status read_records(const std::function<Status(StreamRecord, Bytes)>& take);
+
+  StreamDecoder decoder_;
+  bool shows_progress_;
+};
+
+}  // namespace atsfs::cli
