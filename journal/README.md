@@ -38,6 +38,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A verdict binds the guest](binding-the-guest.md)
 - [Filling the journals](filled-journals.md)
 - [Snapshots: several versions of a MiB](snapshots.md)
+- [Reading snapshots, and backups](backups.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
 - [Tickets: one rule for stale guests](tickets.md)
 - [Freeing has a pace, and shares its visits](freeing-pace.md)

@@ -20,7 +20,7 @@ from lab_host import device_number
 from mounted import MiB, pattern, run
 from processes import ROOT, program
 
-RUNNABLE = ["README.md", "docs/operations.md", "docs/runbook.md", "docs/filesystem.md"]
+RUNNABLE = ["README.md", "docs/operations.md", "docs/runbook.md", "docs/filesystem.md", "docs/backups.md"]
 URL = "iscsi://san/iqn.2027-01.com.example:vms/0"
 HAVE_THEIR_OWN_TESTS = re.compile(r"^\./dev (demo|test|bench|package)\b.*$", re.MULTILINE)
 

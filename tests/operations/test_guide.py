@@ -22,6 +22,7 @@ from processes import ROOT
 IMAGES = {"web": "/srv/vms/web.raw", "db": "/srv/db/db.raw"}
 # The only departures from the text: there is no KVM under emulation, and little memory.
 STAND_INS = {"<domain type='kvm'>": "<domain type='qemu'>", "unit='GiB'>4<": "unit='MiB'>32<"}
+NEED_A_GUEST_AGENT = ("Back up", "Restore")  # tests/guests/test_nightly_backup.py runs these
 BOOT_ID = "cat /proc/sys/kernel/random/boot_id"
 
 
@@ -41,7 +42,8 @@ class Guide:
             else:
                 assert language == "sh"
                 section.append(block)
-        self.not_run = {block for section in self.blocks.values() for block in section}
+        self.not_run = {block for heading, section in self.blocks.items() for block in section
+                        if heading not in NEED_A_GUEST_AGENT}
         self.began = time.monotonic()
 
     def look(self, heading, on, exits):

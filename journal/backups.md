@@ -1,0 +1,50 @@
+# Reading snapshots, and backups
+
+## A reader that nobody starves
+
+A snapshot is read on any host, with no lease, while its image's holder trims, truncates and collects. The first design was that of
+the live image: read the lease after each read, and start again if `reuse_count` or the tenure has moved. Every batch of frees and
+every truncate moves it. In the simulation a writer that raises it without pause kept a slower reader from ever finishing.
+
+| Option | Why not, or why |
+|---|---|
+| A reader lease | It keeps the collector out for the hours of a backup, and a dead reader needs a takeover. |
+| A counter that only the collector raises | The lease record is full, and a busy collector would still starve readers. |
+| Give up after 64 attempts, as for the live image | A backup then fails on just the nights on which much was deleted. |
+| **If the count has moved, load the map again and compare the versions of the MiB that were read** | Only a change of those very MiB repeats a read, and each can change only a few times. |
+
+The comparison is sound because a version that a snapshot sees only gains pages and then goes for good. Two equal readings of leaves of
+any ages therefore show what the checkpoint held in between. Comparing *answers* would not do: a fill and a drop between the loads of two planes'
+leaves show a hole, and that can happen twice.
+
+The reader reads no journal. A snapshot is in the table only after a checkpoint that has all of it, and the collector checkpoints its
+fills before it drops anything. So a dead writer holds up no backup.
+
+The tenure must be compared too. A power cut can take back the one written copy of a table whose writer has died. The next holder finds
+equal copies, raises nothing, and overwrites.
+
+## IMAGE@NAME has no state but its node
+
+An opening of a snapshot conflicts with nothing, so it has no handle, no lock table and nothing to resume. The node, which names file, epoch
+and identity, is all that a restart must keep. The mode is the image's own, as on a read-only mount: with the write bits cleared, a copy
+made by `cp` would be an image that its guest cannot write.
+
+## What `receive` does with a bad stream
+
+A stream shows that it is whole only at its end.
+
+| Option | Why not, or why |
+|---|---|
+| Write in place, and roll back after a failure | A plain file cannot roll back. A receiver that is killed, as when ssh drops, leaves the image half done. |
+| Copy the image, write to the copy, and rename | Without reflinks the time and the space follow the size of the image. |
+| Keep what is overwritten, to undo it | It reads as much as it writes, and needs a flush before each batch. |
+| **Keep the stream beside the image until it is verified** | It writes the changes twice. A bad stream changes nothing, on either kind of target, by the same code. |
+
+A new image needs none of this: it has no name until it is whole and has its snapshot.
+
+## Two traps
+
+- "The image is unchanged if no version differs from the base's." A rollback to a size that is no multiple of 4 KiB writes the last page again,
+  so the very rollback that the refusal advises was refused. Pages whose versions differ are now compared.
+- "The changes are the masks of the versions that one snapshot sees." An append that is under way at a cut lands in the old epoch, beyond the
+  snapshot's size. Both snapshots see it, and a copy of the first lacks it. All data beyond the base's size now counts as changed.
