@@ -59,7 +59,7 @@ SCENARIO(a_reader_of_a_snapshot_follows_pages_that_the_collector_has_moved) {
   stage.must(stage.snapshots.remove(stage.life(0), stage.image, "old"));
   stage.wait_until([&] { return map.root().live_blocks == 2; }, "the older version is freed");
   stage.cluster.array().poke(first_sector(block), Bytes(page_bytes));  // as its next owner would
-  stage.must(stage.read("new"), "P1");
+  stage.must(stage.read("new"), "P11");
   stage.finish({});
 }
 
@@ -91,7 +91,7 @@ SCENARIO(a_snapshot_that_a_power_cut_takes_back_gives_no_later_data) {
   stage.must(stage.read("lost"));
   stage.cluster.array().poke(table.copies[0], before);
   stage.populate(stage.crash_and_move_to(2), 0, 1);
-  require(failed_with(stage.cluster.run(stage.read("lost")), Code::not_found), "P1", "it was read");
+  require(failed_with(stage.cluster.run(stage.read("lost")), Code::not_found), "P11", "it was read");
   stage.finish({});
 }
 

@@ -81,16 +81,16 @@ Task<Result<bool>> CheckedSnapshots::is_listed(Life& life, FileId file, std::str
 }
 
 Task<> CheckedSnapshots::check_presence(Life& life, FileId file, std::string name, Interval read,
-                                        const Error* error) {
+                                        bool was_found) {
   if (!taken_[file].contains(name)) co_return;
   const Taken& taken = taken_[file][name];
-  if (error) {
+  if (!was_found) {
     // A reader may have opened a part of a group that was then replaced.
-    if (error->code != Code::not_found || taken.group.size() > 1) co_return;
+    if (taken.group.size() > 1) co_return;
     const auto records = co_await read_file(life.volume().snapshots().context().session, file);
     if (!records || !records->is_linked()) co_return;
   }
-  if (!life.has_crashed()) taken.command->check_listing(file, read, !error);
+  if (!life.has_crashed()) taken.command->check_listing(file, read, was_found);
 }
 
 void CheckedSnapshots::check_instant(FileId file, const std::string& name) {
@@ -114,7 +114,9 @@ Task<Status> CheckedSnapshots::read(Life& life, CheckedFile& file, std::string n
   offset = round_down(offset, page_bytes);
   const Moment began = referee_.now();
   const auto found = co_await readers_.read(life, file.id(), name, offset);
-  co_await check_presence(life, file.id(), name, {began, referee_.now()}, error_of(found));
+  const Interval when{began, referee_.now()};
+  if (failed_with(found, Code::not_found))
+    co_await check_presence(life, file.id(), name, when, false);
   CO_TRY(judge(life, file, fmt::format("read snapshot {} at {}", name, offset),
                found ? ok() : fail(found.error())));
   if (life.has_crashed()) co_return ok();
@@ -124,6 +126,7 @@ Task<Status> CheckedSnapshots::read(Life& life, CheckedFile& file, std::string n
   file.history().content.check_hole(taken.taker, offset, found->next_data);
   require(taken.seen.try_emplace(offset, found->bytes).first->second == found->bytes, "P1",
           "snapshot {} of file {} has changed at {}", name, file.id().index, offset);
+  co_await check_presence(life, file.id(), name, when, true);
   // Any other snapshot will do as a base, earlier or later, and so will none.
   const auto& all = taken_.at(file.id());
   const size_t choice = ++comparisons_ % (all.size() + 1);

@@ -49,8 +49,7 @@ class CheckedSnapshots {
 
   Status judge_command(Life& life, const std::string& what, Status status);
   // A snapshot can be read just while it would be listed.
-  Task<> check_presence(Life& life, FileId file, std::string name, Interval read,
-                        const Error* error);
+  Task<> check_presence(Life& life, FileId file, std::string name, Interval read, bool was_found);
   Task<> look_at(Life& life, Spot spot, std::string name);
 
   Referee& referee_;

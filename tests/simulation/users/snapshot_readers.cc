@@ -72,7 +72,7 @@ Task<Status> SnapshotReaders::check_changes(Life& life, FileId file,
     next = part.end;
   }
   if (life.has_crashed()) co_return ok();
-  require(copy == wanted, "P1", "the changes from '{}' to '{}' of file {} are wrong at {}",
+  require(copy == wanted, "P11", "the changes from '{}' to '{}' of file {} are wrong at {}",
           base.value_or(""), name, file.index, offset);
   co_return ok();
 }
