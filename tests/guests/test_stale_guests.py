@@ -306,7 +306,7 @@ def disguised_target(request, cast, tmp_path, monkeypatch):
     def start(path):
         if "descriptor" in request.param:
             disk, renamed = blockdev("/dev/fdset/1", locking="off" if "no locks" in request.param else "on"), qemu
-            line = f'exec 30<>{path}; exec {qemu} -add-fd fd=30,set=1'
+            line = f'exec {{free}}<>{path}; exec {qemu} -add-fd fd=$free,set=1'
         else:
             disk, renamed = (drive if "drive" in request.param else blockdev)(path), tmp_path / "emulator"
             modules = next(Path("/usr/lib").glob("*-linux-gnu/qemu"))
