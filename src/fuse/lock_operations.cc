@@ -7,6 +7,7 @@
 #include "base/hooks.h"
 #include "fuse/backing_files.h"
 #include "fuse/changes.h"
+#include "fuse/fenced_links.h"
 #include "fuse/guest_tickets.h"
 #include "fuse/leaseless_locks.h"
 #include "fuse/lock_table.h"
@@ -126,7 +127,10 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   if (must_wait_for_release) {
     co_await wait_for_closed_openings(request.filesystem.host.loop(), file);
   }
-  if (lock.range == qemu_writes) opening.handle->hand_over();
+  if (lock.range == qemu_writes) {
+    opening.handle->hand_over();
+    (void)co_await publish_links_after_a_fence(request, opening);  // or its target is refused
+  }
   // The connection stays open for as long as QEMU waits for this answer.
   if (link_is_seen > host.loop().now() && tickets::may_have_an_untold_target(*opening.handle))
     co_await host.loop().sleep(link_is_seen - host.loop().now());
