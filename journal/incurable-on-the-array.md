@@ -61,8 +61,9 @@ if the host fails with it, no copy is left. The same holds for each assumption i
 
 A host [notices](recent-changes.md) a rollback that ends its sessions and takes away its last heartbeat or one of its last few changes. Three kinds remain.
 
-- *It ends no session.* A read then returns old bytes with GOOD. Until the next heartbeat, only a second command beside each read could tell.
-- *The host has lost its memory too.* The LUN is then in a state that it did have, and the run in which all hosts lost power at that moment is the same. If only the daemon has restarted, its last heartbeat is still known.
+- *It ends no session.* A read then returns old bytes with GOOD. Any bytes are a valid answer, so the run with no rollback looks the same to a host that does not keep a hash of all it has written.
+  Until the next heartbeat, only a second command after each lone read could tell. Test: `test_a_rollback_that_ends_no_session_is_noticed`.
+- *The host has lost its memory too.* The LUN is then in a state that it did have, and the run in which all hosts lost power at that moment is the same. If only the daemon has restarted, its last heartbeat and its last changes are still known.
 - *It leaves the last heartbeat, and those few changes read as they should,* because their first 4 KiB were the same before. Reading back more would narrow this.
 
 The first and the last are matters of cost, and not of proof: a dated marker beside every read and write would close them, at twice the commands. All three are an array that loses answered writes.

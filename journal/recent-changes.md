@@ -32,3 +32,25 @@ A sector whose read hangs would have kept every path down, since only a heartbea
 
 To fence was not enough. The next life found its slot no older than it had left it, so `atsfs resume` would have put the guests back on the older disks.
 The restart record is now marked.
+
+## When the daemon restarts too
+
+The witnesses died with the daemon, so the next saw only the slot. Now each thread copies its list into the memory that holds the restart record, and the next daemon asks the same question of that copy,
+with the same code, before it joins. That is one more round trip in a restart, since the witnesses are now read side by side.
+
+| Option | Against it |
+|---|---|
+| Store the chosen witnesses after each write | To choose them searches every thread's list under its lock |
+| A few shared places, which each later change must clear | Every write on every thread would read, and often write, the same cache lines |
+| A counter for each hash of a block | Writes that overlap in time within one block would leave no witness |
+| **A ring for each thread, written as a change begins and as it ends** | Chosen. It takes some ten stores for each change. With over 260 in flight on one thread of four, a kill leaves only claims as witnesses |
+
+A change that had no answer at the kill may have landed, and so disqualifies what it overlaps, as in a live daemon. One missing copy of a page of metadata does not count, since that may be damage, which must cost a restart nothing.
+
+## On kernel paths
+
+A notice that reaches us already had the witnesses read. But multipathd's checker may get it instead, and the kernel logs in again by itself. Sysfs shows both, as a failed command or a new port.
+
+To look only at each heartbeat would be too late, since newer writes would have become the witnesses. To look after each reply costs a system call for each path. To treat the news as a reset would end sessions for every
+miscompare, which the kernel counts too. So a reply is believed if sysfs was quiet in the last 10 ms, and otherwise it looks again. At any news, replies wait for one round of reads. Heartbeats do not wait.
+This was tested with a stand-in for the kernel's path, and with no real multipathd.

@@ -3,19 +3,10 @@
 // command is sent and after it has won. In between, the record's receipts show if it has.
 #pragma once
 
-#include <atomic>
-
+#include "base/store_in_order.h"
 #include "layout/receipts.h"
 
 namespace atsfs {
-
-// For memory that a successor reads: no other store of this thread passes it, in either direction.
-template <typename T>
-void store_in_order(T& place, T value) {
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  std::atomic_ref(place).store(value, std::memory_order_release);
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-}
 
 struct CommitNote {
   enum class State : uint32_t { unsent, sent, won };

@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "claim/fencing.h"
+#include "cluster/rollback_mark.h"
 #include "cluster/slot_rules.h"
 
 namespace atsfs {
@@ -180,24 +181,8 @@ Task<Status> Heartbeat::beat(bool scheduled) {
 void Heartbeat::note_durable() {
   durable_version_ = slot_->version();
   if (!guard("new_session_checks_the_slot")) return;
-  const Sector sector = session_.geometry().slot(session_.self().slot);
-  auto has_gone_back = [sector, version = durable_version_,
-                        geometry = session_.geometry()](const SectorBytes& bytes) {
-    const auto slot = decode<SlotRecord>(bytes, geometry, sector);
-    return slot && slot->stamp.version < version;
-  };
-  auto keeps_claims = [number = session_.self().number](const SectorBytes& bytes) {
-    const SlotRecord slot = slot_in(bytes);
-    return slot.number == number && slot.state == SlotState::live;
-  };
-  // A guest may write anything into its disk, and so also what looks like a record.
-  auto version_of = [geometry = session_.geometry()](Sector at, const SectorBytes& bytes) {
-    const bool is_data = at.value * sector_bytes >= geometry.first_data_block.value * block_bytes;
-    const auto envelope = is_data ? std::nullopt : open_envelope(bytes);
-    const bool is_record = envelope && envelope->volume_id == geometry.volume_id;
-    return is_record ? std::optional(envelope->stamp.version) : std::nullopt;
-  };
-  session_.device().set_rollback_mark({sector, std::move(has_gone_back), keeps_claims, version_of});
+  session_.device().set_rollback_mark(
+      rollback_mark_of(session_.geometry(), session_.self(), durable_version_));
 }
 
 Task<Status> Heartbeat::rewrite_slot(SlotState state, bool scheduled) {

@@ -4,6 +4,8 @@
 
 #include "base/hooks.h"
 #include "cluster/events.h"
+#include "cluster/rollback_mark.h"
+#include "device/recent_changes.h"
 
 namespace atsfs {
 namespace {
@@ -39,11 +41,33 @@ Task<Ending> find_ending(HostSession& session, EventRecord known) {
   co_return is_ours ? Ending::takeover : Ending::not_on_this_lun;
 }
 
+constexpr uint64_t bytes_before_the_trail = 8 * KiB;
+
+std::span<uint8_t> trail_in(LastingMemory& memory) {
+  return memory.bytes().subspan(bytes_before_the_trail);
+}
+
+Task<Result<bool>> try_to_read(HostSession& session, Sector first, std::span<uint8_t> into) {
+  const Status read = co_await session.read(first, into, Lane::control);
+  CO_TRY(session.alive());
+  co_return read.has_value();
+}
+
+// Its slot shows only a rollback to before its last heartbeat.
+Task<Result<bool>> has_lost_a_change(HostSession& session, LastingMemory& memory, Incarnation life,
+                                     Key key) {
+  auto trail = ChangeTrail::find(trail_in(memory), key);
+  if (!trail) co_return false;
+  co_return co_await RecentChanges::is_one_missing_from(
+      session.runtime(), *std::move(trail), rollback_mark_of(session.geometry(), life, 0),
+      std::bind_front(try_to_read, std::ref(session)));
+}
+
 }  // namespace
 
 Succession::Succession(HostSession& session, Registry& registry, LastingMemory* memory)
     : session_(session), registry_(registry) {
-  static_assert(Lasting<RestartRecord>::bytes <= LastingMemory::size);
+  static_assert(Lasting<RestartRecord>::bytes <= bytes_before_the_trail);
   if (!memory) return;
   memory_.emplace(*memory,
                   Lasting<RestartRecord>(memory->bytes().first<Lasting<RestartRecord>::bytes>()));
@@ -80,6 +104,11 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
     CO_TRY(session_.alive());
     if (!is_reused && ending != Ending::farewell) ending = Ending::takeover;  // its slot is proof
   }
+  if (ending == Ending::takeover && !is_another_history(slot)) {
+    CO_ASSIGN(const bool has_gone_back,
+              co_await has_lost_a_change(session_, memory_->whole, record_.life(), {record_.key}));
+    if (has_gone_back) ending = Ending::not_on_this_lun;
+  }
   if (ending == Ending::unknown) {
     spdlog::warn("the last mount's guests cannot go on, as the LUN may have gone back in time: {}",
                  loaded ? "its slot has been reused" : loaded.error().message);
@@ -115,6 +144,7 @@ void Succession::begin() {
     break_lineage(false);
   }
   name_self();
+  if (memory_) session_.device().leave_a_trail(trail_in(memory_->whole), identity_.key);
 }
 
 void Succession::note_own_slot() {

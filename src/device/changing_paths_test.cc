@@ -331,6 +331,33 @@ TEST(KernelPath, SendsNoOldWriteToALunThatHasGoneBackUnseen) {
   EXPECT_TRUE(rig.array.held().empty());
 }
 
+// Whether a read returns, after the kernel has logged in again to a LUN that may lack our last
+// write.
+bool reads_after_an_unseen_login(bool is_rolled_back) {
+  OneName rig;
+  auto path = std::make_unique<PathOfTheKernel>(rig.world, rig.array,
+                                                san::Nexus{"iqn.2027-01.dev.atsfs:alpha", 1, 1});
+  bool& has_logged_in_unseen = path->has_logged_in_unseen;
+  Sessions sessions;
+  sessions.paths.push_back(std::move(path));
+  Device& host = **rig.mount(std::move(sessions));
+  host.set_rollback_mark({.sector = {1},
+                          .has_gone_back = [](const SectorBytes&) { return false; },
+                          .keeps_claims = [](const SectorBytes&) { return true; },
+                          .version_of = [](Sector, const SectorBytes&) { return std::nullopt; }});
+  EXPECT_TRUE(rig.write(host, 5, 1));
+  rig.world.run_for(100ms);
+  if (is_rolled_back) rig.array.poke({5}, SectorBytes{});
+  has_logged_in_unseen = true;
+  return rig.world.run(rig.first_byte(host, 5)).has_value();
+}
+
+TEST(KernelPath, NoticesARollbackToAfterTheLastHeartbeatBeforeItAnswers) {
+  expect_guarded("missed_notice_has_witnesses_read",
+                 [] { return !reads_after_an_unseen_login(true); });
+  EXPECT_TRUE(reads_after_an_unseen_login(false));
+}
+
 // News is ceaseless where the kernel counts a busy array's refusals.
 bool zeroes_despite_a_missed_notice(bool is_ceaseless) {
   OneName rig;

@@ -205,6 +205,8 @@ class Device {
 
   // A path that comes up reads it before it carries anything. If it has gone back, that fences.
   virtual void set_rollback_mark(RollbackMark rollback_mark) = 0;
+  // From now on the next process can look for this one's last changes: see change_trail.h.
+  virtual void leave_a_trail(std::span<uint8_t> /*memory*/, Key /*owner*/) {}
 
   // Ends each session that has had a command for `age`, where a session can be ended. Commands are
   // then sent again as ever, but for those now in the recovery lane: once no copy of them is left,

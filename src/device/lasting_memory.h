@@ -15,7 +15,7 @@ namespace atsfs {
 
 class LastingMemory {
  public:
-  static constexpr uint64_t size = 4096;
+  static constexpr uint64_t size = 128 * 1024;
 
   virtual ~LastingMemory() = default;
 

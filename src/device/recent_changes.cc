@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "base/hooks.h"
+#include "base/task_group.h"
 #include "device/scsi/lun_traits.h"
 #include "device/scsi/scsi.h"
 
@@ -25,7 +26,6 @@ bool overlap(Extent one, Extent other) {
   return one.first < other.first + other.sectors && other.first < one.first + one.sectors;
 }
 
-// False if the array cannot read those sectors, which shows nothing either way.
 Task<Result<bool>> try_to_read(Runtime& runtime, Path& path, Sector first,
                                std::span<uint8_t> bytes) {
   const iovec into = as_iovec(bytes);
@@ -36,10 +36,12 @@ Task<Result<bool>> try_to_read(Runtime& runtime, Path& path, Sector first,
 
 }  // namespace
 
-RecentChanges::Change::Change(RecentChanges& changes, ThreadId thread, Extent extent)
-    : changes_(changes), log_(changes.logs_[thread.value]), entry_{extent, changes.clock_} {
+RecentChanges::Change::Change(RecentChanges& changes, ThreadId thread, const Entry& entry)
+    : changes_(changes), log_(changes.logs_[thread.value]), entry_(entry) {
+  entry_.began = changes.clock_;
   const std::scoped_lock lock(log_.mutex);
   log_.in_flight.push_back(&entry_);
+  if (log_.trail) place_ = log_.trail->begin(entry_);
 }
 
 RecentChanges::Change::~Change() {
@@ -47,8 +49,13 @@ RecentChanges::Change::~Change() {
   *std::ranges::find(log_.in_flight, &entry_) = log_.in_flight.back();
   log_.in_flight.pop_back();
   entry_.ended = ++changes_.clock_;
-  log_.forgotten_through =
-      std::exchange(log_.ended[log_.count++ % log_.ended.size()], entry_).ended;
+  log_.add_ended(entry_);
+  if (place_) log_.trail->end(*place_, entry_);
+}
+
+void RecentChanges::Log::add_ended(const Entry& entry) {
+  const Entry oldest = std::exchange(ended[count++ % ended.size()], entry);
+  forgotten_through = std::max(forgotten_through, oldest.ended);
 }
 
 Buffers RecentChanges::Change::steady(Buffers content) {
@@ -75,30 +82,45 @@ void RecentChanges::Change::make_witness(std::span<const uint8_t> first_sectors)
 
 Task<Result<bool>> RecentChanges::watch_swap(Sector sector, const SectorBytes& expected,
                                              const SectorBytes& desired, Task<Result<bool>> swap) {
-  Change change(*this, the_core, {sector, 1});
   const auto version = mark_.version_of ? mark_.version_of(sector, desired) : std::nullopt;
   const bool dates_the_lun = !mark_.version_of || sector == mark_.sector;
   if (dates_the_lun || !version) {
+    Change change(*this, the_core, Extent{sector, 1});
     const Result<bool> has_won = co_await std::move(swap);
     if (has_won == true && dates_the_lun) {
       dated_through_ = std::max(dated_through_, change.entry_.began);
+      keep_dates();
     } else if (has_won == true) {
       change.make_witness(desired);  // it is part of a page of data
     }
     co_return has_won;
   }
   const uint64_t replaced = hash_of(expected);
+  Change change(*this, the_core,
+                Entry{.extent = {sector, 1}, .hash = replaced, .kind = Entry::Kind::claim});
   const auto listed = unanswered_claims_.insert(unanswered_claims_.end(), {sector, replaced});
   const Result<bool> has_won = co_await std::move(swap);
   unanswered_claims_.erase(listed);
   last_claim_ended_ = ++clock_;
-  if (has_won == true) {
-    change.entry_.kind = Entry::Kind::claim;
-    // A claim whose reply was lost is written once more, over itself.
-    if (expected != desired) change.entry_.hash = replaced;
-    change.entry_.version = *version;
-  }
+  keep_dates();
+  if (has_won != true) change.entry_.kind = Entry::Kind::no_witness;
+  // A claim whose reply was lost is written once more, over itself.
+  if (expected == desired) change.entry_.hash = 0;
+  change.entry_.version = *version;
   co_return has_won;
+}
+
+void RecentChanges::keep_dates() {
+  if (trail_) trail_->keep_dates(last_claim_ended_, dated_through_);
+}
+
+void RecentChanges::leave_a_trail(std::span<uint8_t> memory, Key owner) {
+  ATSFS_ASSERT(!trail_);
+  trail_.emplace(memory, owner, logs_.size());
+  for (size_t thread = 0; thread < logs_.size(); ++thread) {
+    const std::scoped_lock lock(logs_[thread].mutex);
+    logs_[thread].trail = trail_->writer_for(thread);
+  }
 }
 
 bool RecentChanges::is_undisturbed(const Entry& write) const {
@@ -138,48 +160,79 @@ std::vector<RecentChanges::Entry> RecentChanges::choose_witnesses() const {
   return chosen;
 }
 
-Task<Result<bool>> RecentChanges::is_one_missing(Path& path) {
-  for (const Entry& witness : choose_witnesses()) {
-    const Result<bool> is_gone = co_await is_missing(path, witness);
-    if (!is_gone && ++failed_looks_ % most_failed_looks == 0) dated_through_ = clock_;
-    if (is_gone != false) co_return is_gone;
-  }
-  failed_looks_ = 0;
-  co_return false;
+Task<Result<bool>> RecentChanges::is_one_missing_on(Path& path) {
+  return is_one_missing(std::bind_front(try_to_read, std::ref(runtime_), std::ref(path)));
 }
 
-Task<Result<bool>> RecentChanges::is_missing(Path& path, Entry witness) {
+Task<Result<bool>> RecentChanges::is_one_missing(Read read) {
+  const Result<std::vector<Entry>> missing = co_await find_missing(read);
+  if (!missing && ++failed_looks_ % most_failed_looks == 0) dated_through_ = clock_;
+  CO_TRY(missing);
+  failed_looks_ = 0;
+  co_return !missing->empty();
+}
+
+// One copy of a page may have been damaged instead, which must cost a restart nothing.
+Task<Result<bool>> RecentChanges::is_one_missing_from(Runtime& runtime, ChangeTrail::Found trail,
+                                                      RollbackMark mark, Read read) {
+  RecentChanges past(runtime, 0);
+  past.mark_ = std::move(mark);
+  past.last_claim_ended_ = trail.last_claim_ended;
+  past.dated_through_ = trail.dated_through;
+  Log& log = past.logs_.front();
+  log.forgotten_through = trail.forgotten_through;
+  for (const Entry& entry : trail.ended) log.add_ended(entry);
+  for (const Entry& entry : trail.in_flight) {
+    if (guard("dead_daemons_change_may_land")) log.in_flight.push_back(&entry);
+    if (entry.kind == Entry::Kind::claim)
+      past.unanswered_claims_.push_back({entry.extent.first, entry.hash});
+  }
+  CO_ASSIGN(const std::vector<Entry> missing, co_await past.find_missing(read));
+  co_return missing.size() > (!missing.empty() && missing.front().has_a_twin ? 1 : 0);
+}
+
+Task<Result<std::vector<ChangeEntry>>> RecentChanges::find_missing(const Read& read) {
+  std::vector<Entry> missing;
+  TaskGroup reads(runtime_);
+  for (const Entry& witness : choose_witnesses())
+    reads.spawn(add_if_missing(read, witness, missing));
+  const Status status = co_await reads.join();
+  if (missing.empty()) CO_TRY(status);
+  co_return missing;
+}
+
+Task<Status> RecentChanges::add_if_missing(const Read& read, Entry witness,
+                                           std::vector<Entry>& missing) {
+  CO_ASSIGN(const bool is_gone, co_await is_missing(read, witness));
+  if (is_gone) missing.push_back(witness);
+  co_return ok();
+}
+
+Task<Result<bool>> RecentChanges::is_missing(const Read& read, Entry witness) {
   const Sector first = witness.extent.first;
   if (witness.kind == Entry::Kind::claim) {
     SectorBytes found;
-    CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, first, found));
+    CO_ASSIGN(const bool is_read, co_await read(first, found));
     co_return is_read && (hash_of(found) == witness.hash ||
                           mark_.version_of(first, found).value_or(UINT64_MAX) < witness.version);
   }
   Bytes found(witness.hashed_sectors * sector_bytes);
-  CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, first, found));
+  CO_ASSIGN(const bool is_read, co_await read(first, found));
   if (!is_read || hash_of(found) == witness.hash) co_return false;
   // Only now, since other paths may have carried changes and claims during the read.
-  CO_ASSIGN(const bool is_still_ours, co_await has_given_nothing_away(path));
+  CO_ASSIGN(const bool is_still_ours, co_await has_given_nothing_away(read));
   co_return is_still_ours&& is_undisturbed(witness);
 }
 
 // A claim that has no answer yet may have taken effect, and the host may have been taken over.
-Task<Result<bool>> RecentChanges::has_given_nothing_away(Path& path) {
+Task<Result<bool>> RecentChanges::has_given_nothing_away(const Read& read) {
   SectorBytes found;
   for (const UnansweredClaim& claim : std::list(unanswered_claims_)) {
-    CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, claim.sector, found));
+    CO_ASSIGN(const bool is_read, co_await read(claim.sector, found));
     if (!is_read || hash_of(found) != claim.expected) co_return false;
   }
-  CO_ASSIGN(const bool is_read, co_await try_to_read(runtime_, path, mark_.sector, found));
+  CO_ASSIGN(const bool is_read, co_await read(mark_.sector, found));
   co_return is_read&& mark_.keeps_claims(found);
-}
-
-Task<bool> NotingChannel::write(Sector first, Buffers from) {
-  RecentChanges::Change change(changes_, worker_, {first, total_bytes(from) / sector_bytes});
-  const bool is_written = co_await channel_.write(first, change.steady(from));
-  if (is_written) change.note_written();
-  co_return is_written;
 }
 
 }  // namespace atsfs

@@ -12,22 +12,14 @@
 #include <list>
 #include <mutex>
 
+#include "device/change_trail.h"
 #include "device/device.h"
 #include "device/scsi/path.h"
 
 namespace atsfs {
 
 class RecentChanges {
-  struct Entry {
-    enum class Kind : uint8_t { no_witness, write, claim };
-
-    Extent extent;
-    uint64_t began = 0, ended = 0;  // by `clock_`
-    Kind kind = Kind::no_witness;
-    uint8_t hashed_sectors = 0;
-    uint64_t hash = 0;     // of a write's first sectors, or of what a claim replaced
-    uint64_t version = 0;  // that a claim wrote
-  };
+  using Entry = ChangeEntry;
 
   // Each thread has its own, so its mutex is contended only while a session comes up.
   struct alignas(64) Log {
@@ -36,13 +28,20 @@ class RecentChanges {
     std::array<Entry, 256> ended;  // a ring
     uint64_t count = 0, writes_begun = 0;
     uint64_t forgotten_through = 0;  // when the last entry ended that has left the ring
+    std::optional<ChangeTrail::Writer> trail;
+
+    void add_ended(const Entry& entry);
   };
 
  public:
+  // False if the array cannot read those sectors, which shows nothing either way.
+  using Read = std::function<Task<Result<bool>>(Sector, std::span<uint8_t>)>;
+
   // It must live from before a change is sent until no copy of that can land.
   class Change {
    public:
-    Change(RecentChanges& changes, ThreadId thread, Extent extent);
+    Change(RecentChanges& changes, ThreadId thread, Extent extent, Lane lane = Lane::data)
+        : Change(changes, thread, Entry{.extent = extent, .has_a_twin = lane != Lane::data}) {}
     Change(const Change&) = delete;
     ~Change();
 
@@ -54,11 +53,13 @@ class RecentChanges {
    private:
     friend class RecentChanges;
 
+    Change(RecentChanges& changes, ThreadId thread, const Entry& entry);
     void make_witness(std::span<const uint8_t> first_sectors);
 
     RecentChanges& changes_;
     Log& log_;
     Entry entry_;
+    std::optional<ChangeTrail::Place> place_;
     std::unique_ptr<uint8_t[]> copy_;
     std::vector<iovec> pieces_;
   };
@@ -71,7 +72,13 @@ class RecentChanges {
   Task<Result<bool>> watch_swap(Sector sector, const SectorBytes& expected,
                                 const SectorBytes& desired, Task<Result<bool>> swap);
   // Reads the latest witnesses, through a path that has no other command. An error is the path's.
-  Task<Result<bool>> is_one_missing(Path& path);
+  Task<Result<bool>> is_one_missing_on(Path& path);
+  Task<Result<bool>> is_one_missing(Read read);
+
+  void leave_a_trail(std::span<uint8_t> memory, Key owner);
+  // The same question about a process that has ended, whose slot `mark` describes.
+  static Task<Result<bool>> is_one_missing_from(Runtime& runtime, ChangeTrail::Found trail,
+                                                RollbackMark mark, Read read);
 
  private:
   struct UnansweredClaim {
@@ -81,35 +88,21 @@ class RecentChanges {
 
   std::vector<Entry> choose_witnesses() const;
   bool is_undisturbed(const Entry& write) const;
-  Task<Result<bool>> is_missing(Path& path, Entry witness);
-  Task<Result<bool>> has_given_nothing_away(Path& path);
+  Task<Result<std::vector<Entry>>> find_missing(const Read& read);
+  Task<Status> add_if_missing(const Read& read, Entry witness, std::vector<Entry>& missing);
+  Task<Result<bool>> is_missing(const Read& read, Entry witness);
+  Task<Result<bool>> has_given_nothing_away(const Read& read);
+  void keep_dates();
 
   Runtime& runtime_;
   std::deque<Log> logs_;
   RollbackMark mark_;
+  std::optional<ChangeTrail> trail_;
   std::list<UnansweredClaim> unanswered_claims_;
   uint64_t last_claim_ended_ = 0;
   uint64_t dated_through_ = 0;  // what had ended by then needs no witness
   uint32_t failed_looks_ = 0;
   alignas(64) std::atomic<uint64_t> clock_ = 0;  // counts the changes that have ended
-};
-
-// A worker's Channel, whose writes are noted.
-class NotingChannel final : public Channel {
- public:
-  NotingChannel(Channel& channel, RecentChanges& changes, ThreadId worker)
-      : channel_(channel), changes_(changes), worker_(worker) {}
-
-  Runtime& runtime() const override { return channel_.runtime(); }
-  bool takes_reads(uint64_t bytes) const override { return channel_.takes_reads(bytes); }
-  bool takes_writes(uint64_t bytes) const override { return channel_.takes_writes(bytes); }
-  Task<bool> read(Sector first, Buffers into) override { return channel_.read(first, into); }
-  Task<bool> write(Sector first, Buffers from) override;
-
- private:
-  Channel& channel_;
-  RecentChanges& changes_;
-  const ThreadId worker_;
 };
 
 }  // namespace atsfs

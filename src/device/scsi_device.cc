@@ -38,13 +38,14 @@ ScsiDevice::ScsiDevice(Runtime& runtime, Sessions sessions, DeviceOptions option
              [this] {
                size_budgets();  // the path may be a new one
                review_loans();
+               missed_notices_.note_new_path();
              }),
       options_(options),
       tasks_(runtime) {
   while (worker_budgets_.size() < paths_.workers()) {
     worker_budgets_.emplace_back(runtime, Load{72, 16 * MiB});
     const ThreadId worker{decltype(ThreadId::value)(worker_budgets_.size())};
-    channels_.emplace_back(paths_.channel(worker), recent_, worker);
+    channels_.emplace_back(paths_.channel(worker), recent_, missed_notices_, worker);
   }
 }
 
@@ -65,7 +66,7 @@ Task<Status> ScsiDevice::open() {
 void ScsiDevice::set_rollback_mark(RollbackMark rollback_mark) {
   recent_.set_mark(rollback_mark);
   if (rollback_mark.version_of && guard("new_session_looks_for_recent_changes")) {
-    rollback_mark.lacks_a_change = std::bind_front(&RecentChanges::is_one_missing, &recent_);
+    rollback_mark.lacks_a_change = std::bind_front(&RecentChanges::is_one_missing_on, &recent_);
   }
   lun_.set_rollback_mark(std::move(rollback_mark));
 }
@@ -118,6 +119,8 @@ Task<Result<Reply>> ScsiDevice::run(const Command& command, Route route) {
   }
   Result<Reply> reply = co_await paths_.send(command, route);
   budget.give_back(bytes);
+  if (reply && !missed_notices_.are_ruled_out(runtime_))
+    CO_TRY(co_await missed_notices_.rule_out(route.lane));
   co_return reply;
 }
 
@@ -190,7 +193,7 @@ Task<Status> ScsiDevice::read_once(Sector first, Buffers into, Route route) {
 
 Task<Status> ScsiDevice::write_once(Sector first, Buffers from, Route route) {
   const Extent extent{first, total_bytes(from) / sector_bytes};
-  RecentChanges::Change change(recent_, the_core, extent);
+  RecentChanges::Change change(recent_, the_core, extent, route.lane);
   const Buffers sent = change.steady(from);
   CO_ASSIGN(Reply reply, co_await run_durably(scsi::write(first, sent), route, extent, sent));
   if (reply.outcome == Outcome::good) change.note_written();

@@ -11,6 +11,8 @@
 #include <deque>
 
 #include "base/budget.h"
+#include "device/missed_notices.h"
+#include "device/noting_channel.h"
 #include "device/paths/path_set.h"
 #include "device/paths/reservations.h"
 #include "device/recent_changes.h"
@@ -69,6 +71,9 @@ class ScsiDevice final : public Device {
 
   void set_grace(Duration grace) override { paths_.set_grace(grace); }
   void set_rollback_mark(RollbackMark rollback_mark) override;
+  void leave_a_trail(std::span<uint8_t> memory, Key owner) override {
+    recent_.leave_a_trail(memory, owner);
+  }
   void recall(Duration age) override { paths_.recall(age); }
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
@@ -115,6 +120,7 @@ class ScsiDevice final : public Device {
   const DeviceOptions options_;
   Signal abandoned_{runtime_};
   TaskGroup tasks_;
+  MissedNotices missed_notices_{runtime_, paths_, lun_, recent_, tasks_};
 };
 
 }  // namespace atsfs

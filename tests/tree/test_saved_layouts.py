@@ -24,6 +24,7 @@ VERSION = "src/restart/saved_state_version.cc"
 # By a file that uses them. Each brings along the types that it contains.
 TYPES = {
     "cluster/succession.cc": ["Succession::RestartRecord"],
+    "device/change_trail.cc": ["ChangeEntry", "ChangeTrail::Header", "ChangeTrail::Ring"],
     "export/disk_state.cc": ["vhost::DiskState"],
     "restart/kept_records.cc": ["(anonymous namespace)::Entry"],
     "fuse/kept_mount.cc": ["fuse::(anonymous namespace)::Heading"],

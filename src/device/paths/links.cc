@@ -322,11 +322,17 @@ void Links::note_login_time(Duration took) {
 bool Links::is_any_usable() const { return std::ranges::any_of(links_, &Link::is_usable); }
 
 Disturbances Links::disturbances() {
-  for (Link& link : links_) {
-    if (link.path().may_have_missed_a_notice() && guard("missed_notice_disturbs"))
-      suspect_lost_cache();
-  }
+  missed_notices();
   return disturbances_;
+}
+
+uint64_t Links::missed_notices() {
+  for (Link& link : links_) {
+    if (!link.path().may_have_missed_a_notice()) continue;
+    ++missed_notices_;
+    if (guard("missed_notice_disturbs")) suspect_lost_cache();
+  }
+  return missed_notices_;
 }
 
 // At once: a path that is carrying a reset of ours stays in use, and could carry a flush.

@@ -71,6 +71,7 @@ class Links {
   void note_login_time(Duration took);
 
   Disturbances disturbances();  // so far
+  uint64_t missed_notices();    // likewise, but only those that a kernel may have kept from us
   void suspect_lost_cache() { ++disturbances_.losses; }
   void note_failed_write_out() { ++disturbances_.failures; }
   void note_reset(Link& link, LoginNumber session);  // by anyone, and heard of there
@@ -114,6 +115,7 @@ class Links {
   KnownLun& lun_;
   const std::function<void()> came_up_;
   Disturbances disturbances_;
+  uint64_t missed_notices_ = 0;
   std::vector<Link> links_;  // never moved
   const size_t paths_, extras_;
   size_t most_paths_ = paths_;
