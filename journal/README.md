@@ -123,6 +123,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [At the limits of the format](beyond-48-hosts.md)
 - [Writes to part of a page](small-writes.md)
 - [A torn rewrite of a qcow2 table](qcow2-tables.md)
+- [A write that waits for space](waiting-for-space.md)
 - [Asking the daemon before the kernel answers a read](fanotify.md)
 
 ## The test equipment

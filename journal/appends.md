@@ -31,6 +31,9 @@ cut off what a peer had written and closed. The request is the same as that of `
 
 A guest's overwrite pays for a hash lookup and two comparisons.
 
+One look at the caller has come back. After a resume, an `ftruncate` through a current inode may be the kernel's own, and got `EINTR`. Now a child reads `/proc/TID/syscall`, which touches none of the caller's memory.
+If that shows `ftruncate` with the same size, it is carried out. Any other answer, or none, keeps the `EINTR`.
+
 ## The first rule: ask the caller
 
 A write at a size that the kernel might have, and the file had not, was judged by `/proc/TID/syscall`, by the batch of AIO in the caller's memory,

@@ -10,12 +10,6 @@ Two calls of a guest, the second after the array has room again, send the same. 
 Nor is there any way to hide the piece until the call has ended, of which we never hear. **It assumes** P7: an array with room again refuses nothing.
 It holds only for `RWF_APPEND`, which leaves no trace in a request; `O_APPEND` does, and is cured. Test: `test_an_asynchronous_append_by_a_flag_of_the_call_leaves_no_zeros`.
 
-## `ftruncate` gives `EINTR` once
-
-When an asynchronous write fails, even by a bad pointer of which we never hear, the kernel [truncates the file](appends.md) to the size that it remembers. That request equals the program's own `ftruncate` to that size in every field.
-If the size is stale, the first must not be carried out, since it cuts off answered writes, and the second must. To ignore it with success lies to the program. So the only answer that is right for both is a refusal that changes nothing; the program
-repeats its call, and the kernel does not. **It assumes** that the kernel's size can be stale, which a fence makes unavoidable. Test: `test_a_resumed_program_takes_back_its_own_growth`.
-
 ## A lock on a directory excludes only on its own host
 
 FUSE has [no lock operation for directories](bugs/lock-on-a-directory.md). Two hosts that list a directory and two that lock it send the same requests, and the kernel grants the lock by itself.

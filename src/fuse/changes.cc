@@ -4,6 +4,8 @@
 
 #include "base/hooks.h"
 #include "fuse/backing_files.h"
+#include "fuse/space_waits.h"
+#include "machine/system_calls.h"
 #include "map/content.h"
 
 namespace atsfs::fuse {
@@ -95,7 +97,8 @@ Task<Result<bool>> is_trusted_in_turn(Filesystem& filesystem, Opening& opening, 
 // The pieces of an asynchronous write come all at once, and one that had overtaken another would
 // show that as zeros. So a write that begins where another will end follows it, and shares its
 // fate.
-Task<Status> grow_in_turn(Filesystem& filesystem, Opening& opening, uint64_t offset, Buffers from) {
+Task<Status> grow_in_turn(Filesystem& filesystem, Opening& opening, uint32_t thread,
+                          uint64_t offset, Buffers from) {
   auto& growths = opening.file.growths;
   const auto growth = std::make_shared<Growth>(filesystem.host.loop());
   const auto entry = growths.emplace(offset + total_bytes(from), growth);
@@ -108,7 +111,8 @@ Task<Status> grow_in_turn(Filesystem& filesystem, Opening& opening, uint64_t off
     if (earlier->outcome && offset > opening.handle->size())
       growth->outcome = fail(Code::superseded, "this file was truncated in the middle of a write");
   }
-  if (growth->outcome) growth->outcome = co_await opening.handle->write(offset, from);
+  if (growth->outcome)
+    growth->outcome = co_await write_or_give_way(filesystem, opening, thread, offset, from);
   growths.erase(entry);
   growth->ended.notify_all();
   co_return growth->outcome;
@@ -313,11 +317,41 @@ Task<Status> judge_and_write(Request request, Opening& opening, uint64_t offset,
       note_whether_it_knows_the_end(filesystem, other, false);
   }
   const Nodes::Move move = grows ? filesystem.nodes.begin_move(opening.node()) : nullptr;
-  const Status written = co_await (grows ? grow_in_turn(filesystem, opening, offset, from)
-                                         : opening.handle->write(offset, from));
+  const auto write = grows ? grow_in_turn : write_or_give_way;
+  const Status written = co_await write(filesystem, opening, request.header.pid, offset, from);
   filesystem.admitted_writes.add(request.buffer);
   note_change(filesystem, opening);
   co_return written;
+}
+
+Task<Status> judge_and_truncate(Request request, Opening& opening, uint64_t size, bool may_ask) {
+  Filesystem& filesystem = request.filesystem;
+  if (request.note.has_truncated) co_return co_await truncate_and_renew(request, opening, size);
+  CO_ASSIGN(const bool is_trusted, co_await is_current(filesystem, opening));
+  const uint64_t true_size = opening.handle->size();
+  Node& node = filesystem.nodes.at(opening.node());
+  const bool may_be_the_kernels =
+      size <= std::max(node.saved.most, node.lowered_from) && size != true_size;
+  const bool may_lag_there = may_undo_to_a_lagging_size(filesystem, opening, size);
+  const bool is_doubted = !is_trusted || may_lag_there;
+  if (is_doubted && may_be_the_kernels && !has_come_back(node, {size}, request.header.pid)) {
+    // The kernel undoes a write from within that write's call.
+    if (is_trusted && may_ask) {
+      const bool is_meant =
+          co_await is_in_ftruncate(filesystem.host.loop(), request.header.pid, size);
+      co_return co_await (is_meant ? truncate_as_told(request, opening, size)
+                                   : judge_and_truncate(request, opening, size, false));
+    }
+    co_return co_await refuse(request, opening, {size});
+  }
+  // It changes nothing now, and must not wait behind a change that will have moved the end.
+  const bool is_moving = !opening.file.growths.empty() || opening.file.resizes > 0;
+  if (is_doubted && size == true_size && is_moving && guard("undoing_cuts_no_later_growth")) {
+    // If that change is this node's own, an answer could set the kernel back behind it.
+    co_return may_lag_there ? fail(Code::interrupted, "this file is growing; make the call again")
+                            : ok();
+  }
+  co_return co_await truncate_and_renew(request, opening, size);
 }
 
 }  // namespace
@@ -389,26 +423,7 @@ Task<> limit_lag(Filesystem& filesystem, Opening& opening) {
 }
 
 Task<Status> ftruncate_checked(Request request, Opening& opening, uint64_t size) {
-  Filesystem& filesystem = request.filesystem;
-  if (request.note.has_truncated) co_return co_await truncate_and_renew(request, opening, size);
-  CO_ASSIGN(const bool is_trusted, co_await is_current(filesystem, opening));
-  const uint64_t true_size = opening.handle->size();
-  Node& node = filesystem.nodes.at(opening.node());
-  const bool may_be_the_kernels =
-      size <= std::max(node.saved.most, node.lowered_from) && size != true_size;
-  const bool may_lag_there = may_undo_to_a_lagging_size(filesystem, opening, size);
-  const bool is_doubted = !is_trusted || may_lag_there;
-  if (is_doubted && may_be_the_kernels && !has_come_back(node, {size}, request.header.pid)) {
-    co_return co_await refuse(request, opening, {size});
-  }
-  // It changes nothing now, and must not wait behind a change that will have moved the end.
-  const bool is_moving = !opening.file.growths.empty() || opening.file.resizes > 0;
-  if (is_doubted && size == true_size && is_moving && guard("undoing_cuts_no_later_growth")) {
-    // If that change is this node's own, an answer could set the kernel back behind it.
-    co_return may_lag_there ? fail(Code::interrupted, "this file is growing; make the call again")
-                            : ok();
-  }
-  co_return co_await truncate_and_renew(request, opening, size);
+  return judge_and_truncate(request, opening, size, /*may_ask=*/true);
 }
 
 Task<Status> truncate_as_told(Request request, Opening& opening, uint64_t size) {

@@ -6,6 +6,7 @@
 #include "fuse/changes.h"
 #include "fuse/guest_tickets.h"
 #include "fuse/header_reads.h"
+#include "fuse/space_waits.h"
 #include "image/image.h"
 
 namespace atsfs::fuse {
@@ -165,7 +166,8 @@ class MountRequest final : public FrontEnd {
     Status status;
     if (is_overwrite(filesystem_, opening, guest_request.offset + guest_request.bytes,
                      request_.may_append(opening.has_safe_sectors()))) {
-      status = co_await guest_request.apply_to(*opening.handle);
+      status = co_await write_or_give_way(filesystem_, opening, request_.buffer.header.pid,
+                                          guest_request.offset, guest_request.data);
       ++opening.changes;
     } else {
       const Request checked(connection_, request_.buffer);

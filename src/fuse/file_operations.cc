@@ -5,6 +5,7 @@
 #include "fuse/changes.h"
 #include "fuse/copy_range.h"
 #include "fuse/request.h"
+#include "fuse/space_waits.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -93,6 +94,7 @@ Task<Status> change_allocation(Request request, Opening& opening, int action, bo
         .keeps_size = keep_size};
     status = co_await opening.disk.submit(the_core, zeroing, *opening.handle);
   }
+  status = pausing_a_guest(request.filesystem, opening, status);
   co_return co_await end_change(request.filesystem, opening, status);
 }
 

@@ -62,8 +62,9 @@ struct Opening {
   bool closing = false;
   bool closes_a_lease = false;
   bool has_looked_beneath = false;  // see lock_backing_files()
-  bool was_empty = false;      // at its first change, so its guest may be formatting an overlay
-  Instant next_explanation{};  // see explain_missing_ticket()
+  bool was_empty = false;  // at its first change, so its guest may be formatting an overlay
+  std::map<uint32_t, bool> uses_pwrite{};  // by thread: see space_waits.h
+  Instant next_explanation{};              // see explain_missing_ticket()
   struct {
     uint64_t sure = 0, lags_begun = 0;
   } at_open{};             // its node's, if this daemon has seen that

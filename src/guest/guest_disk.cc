@@ -25,7 +25,7 @@ Task<Status> GuestRequest::apply_to(Handle& handle) {
       return note_length(
           cores_memory ? handle.read(offset, *cores_memory) : handle.read(offset, data), *this);
     case Operation::write:
-      return handle.write(offset, data);
+      return handle.write(offset, data, SpaceWait::gives_way);
     case Operation::discard:
       return handle.zero(offset, bytes, zero_mode, keeps_size);
     case Operation::sync:
@@ -112,6 +112,7 @@ void GuestDisk::lend(std::shared_ptr<Shortcut> shortcut) {
 void GuestDisk::count(GuestRequest& request, ThreadId thread, Duration took, const Status& status) {
   request.served_by = thread;
   request.took = took;
+  if (failed_with(status, Code::interrupted)) return;  // it will be made again
   queue_.meter().record(request.operation, request.bytes, took, status.has_value(), thread);
 }
 

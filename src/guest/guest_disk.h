@@ -21,7 +21,7 @@
 namespace atsfs {
 
 struct GuestRequest {
-  // On the core: the request itself, and nothing round it.
+  // On the core: the request itself, and nothing round it. A write gives way: see space_wait.h.
   Task<Status> apply_to(Handle& handle);
 
   Operation operation;

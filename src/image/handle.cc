@@ -320,8 +320,8 @@ bool Handle::can_write_at_once(uint64_t offset, uint64_t length) const {
   return user_ && can_change_at_once() && !image_->content()->may_starve(offset, length);
 }
 
-Task<Status> Handle::write(uint64_t offset, Buffers from) {
-  return change(*this, [=](Content& content) { return content.write(offset, from); });
+Task<Status> Handle::write(uint64_t offset, Buffers from, SpaceWait wait) {
+  return change(*this, [=](Content& content) { return content.write(offset, from, wait); });
 }
 
 // Whatever has been acknowledged is on the device already, mapping and all.

@@ -22,6 +22,7 @@
 #include "base/semaphore.h"
 #include "base/threads.h"
 #include "lease/token.h"
+#include "map/space_wait.h"
 
 namespace atsfs {
 
@@ -70,7 +71,7 @@ class Handle {
   // Any offset, length and alignment. A read is short only at the end of the file.
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Result<uint64_t>> read(uint64_t offset, LateBuffer& into);
-  Task<Status> write(uint64_t offset, Buffers from);
+  Task<Status> write(uint64_t offset, Buffers from, SpaceWait wait = SpaceWait::patient);
   // Makes durable every change to this file that has returned on this host.
   Task<Status> sync();
 

@@ -188,23 +188,23 @@ Task<Result<LogicalBlock>> Content::seek_in_plane_0(LogicalBlock logical, bool f
   co_return logical;
 }
 
-Task<Status> Content::write(uint64_t offset, Buffers from) {
+Task<Status> Content::write(uint64_t offset, Buffers from, SpaceWait wait) {
   ATSFS_ASSERT(tenure() != Tenure{});
   const uint64_t length = total_bytes(from);
   CO_TRY(check_range(offset, length));
   if (length == 0) co_return ok();
   CO_TRY(co_await scrub_before_growing(offset + length));
   // Only a socket's guest sends a longer one, and a disk may make part of a write that fails.
-  if (length <= block_bytes) co_return co_await write_at_once(offset, from);
-  auto piece = [this](uint64_t at, Buffers part) { return write_at_once(at, part); };
+  if (length <= block_bytes) co_return co_await write_at_once(offset, from, wait);
+  auto piece = [=, this](uint64_t at, Buffers part) { return write_at_once(at, part, wait); };
   co_return co_await in_parallel(session_.runtime(), offset, from, length, piece);
 }
 
-Task<Status> Content::write_at_once(uint64_t offset, Buffers from) {
+Task<Status> Content::write_at_once(uint64_t offset, Buffers from, SpaceWait wait) {
   Starved starved;
   auto attempt = [&] { return write_if_it_fits(offset, from, starved); };
   CO_TRY(co_await attempt());
-  while (starved) CO_TRY(co_await retry_while_starved(starved, attempt));
+  while (starved) CO_TRY(co_await retry_while_starved(starved, attempt, wait));
   co_return ok();
 }
 
@@ -217,18 +217,20 @@ bool Content::may_starve(uint64_t offset, uint64_t length) {
   return false;
 }
 
-Task<Status> Content::wait_for_a_block(Duration deadline) {
+Task<Status> Content::wait_for_a_block(Duration deadline, SpaceWait wait) {
   ++waiting_for_blocks_;
-  const Status supplied = co_await context_.pool.wait_for_block(deadline);
+  auto waiting = wait == SpaceWait::patient ? context_.pool.wait_for_block(deadline)
+                                            : scout_.wait_for_block(deadline);
+  const Status supplied = co_await waiting;
   --waiting_for_blocks_;
   co_return supplied;
 }
 
-Task<Status> Content::retry_while_starved(Starved& starved, Attempt again) {
+Task<Status> Content::retry_while_starved(Starved& starved, Attempt again, SpaceWait wait) {
   const Duration deadline = context_.deadline(session_.patience());
   for (const Starved wanted = starved; starved && starved == wanted;) {
     starved.reset();
-    CO_TRY(co_await wait_for_a_block(deadline));
+    CO_TRY(co_await wait_for_a_block(deadline, wait));
     CO_TRY(co_await again());
   }
   co_return ok();

@@ -25,6 +25,8 @@
 #include "map/qcow2_tables.h"
 #include "map/range_lock.h"
 #include "map/shortcuts.h"
+#include "map/space_scout.h"
+#include "map/space_wait.h"
 #include "map/versioned_io.h"
 
 namespace atsfs {
@@ -66,7 +68,9 @@ class Content {
   void set_thread(ThreadId thread) { io_.set_thread(thread); }  // of the latest request
 
   // These two are about space that no free region has, and not about the pool's brief waits.
-  bool is_starved() const { return waiting_for_blocks_ > 0 && is_host_hungry(); }
+  bool is_starved() const {
+    return (waiting_for_blocks_ > 0 || scout_.is_out()) && is_host_hungry();
+  }
   bool may_starve(uint64_t offset, uint64_t length);
 
   // Before a tenure's first change, and the first after a time has been set.
@@ -78,7 +82,7 @@ class Content {
   // The caller must see afterwards that the snapshot had not been removed.
   Task<Result<uint64_t>> read_snapshot(SnapshotRow snapshot, uint64_t offset, Buffers into);
   Task<Result<uint64_t>> seek_snapshot(SnapshotRow snapshot, uint64_t offset, bool for_data);
-  Task<Status> write(uint64_t offset, Buffers from);
+  Task<Status> write(uint64_t offset, Buffers from, SpaceWait wait = SpaceWait::patient);
   Task<Status> sync();
 
   // A checkpoint that includes every change that has ended, and the time of the last.
@@ -125,11 +129,12 @@ class Content {
   LogicalBlock data_end(uint64_t file_size) const;
   Result<uint64_t> answer_seek(uint64_t offset, bool for_data, LogicalBlock found,
                                uint64_t file_size) const;
-  Task<Status> write_at_once(uint64_t offset, Buffers from);
+  Task<Status> write_at_once(uint64_t offset, Buffers from, SpaceWait wait);
   Task<Status> write_if_it_fits(uint64_t offset, Buffers from, Starved& starved);
-  Task<Status> wait_for_a_block(Duration deadline);
+  Task<Status> wait_for_a_block(Duration deadline, SpaceWait wait = SpaceWait::patient);
   // Waits for space and calls `again`, for as long as that leaves the same block starved.
-  Task<Status> retry_while_starved(Starved& starved, Attempt again);
+  Task<Status> retry_while_starved(Starved& starved, Attempt again,
+                                   SpaceWait wait = SpaceWait::patient);
   Task<Status> write_pieces(uint64_t offset, Buffers from, Starved& starved);
   Task<Status> write_piece(uint64_t offset, Buffers from, Starved& starved);
   // Writes a whole block into a hole without waiting for zeros. False if it did nothing.
@@ -182,6 +187,7 @@ class Content {
   Discards discards_;
   VersionedIo versioned_{context_, *map_, io_, discards_};
   PartDiscards part_discards_;
+  SpaceScout scout_{context_};
   Shortcuts shortcuts_;
   RangeLock ranges_;
   Qcow2Tables tables_{session_, ranges_, std::bind_front(&Content::read_unlocked, this)};

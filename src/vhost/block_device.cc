@@ -3,17 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "map/versioned_io.h"
 
 namespace atsfs::vhost {
 namespace {
 
 using Kind = BlockRequest::Kind;
 
-constexpr Duration space_retry_interval = 500ms;
 constexpr Duration complaint_interval = 10s;
 
 bool lacks_space(const Status& status) {
-  return failed_with(status, Code::no_space) || failed_with(status, Code::not_ready);
+  return failed_with(status, Code::no_space) || failed_with(status, Code::not_ready) ||
+         met_a_dry_pool(status);
 }
 
 std::optional<Operation> operation_of(Kind kind) {
@@ -52,7 +53,6 @@ DiskShape BlockDevice::shape_on(ThreadId thread) const {
 
 void BlockDevice::set_phase(Phase phase) {
   if (phase_ != Phase::leaving) phase_ = phase;
-  phase_changed_.notify_all();
 }
 
 Task<BlockDevice::Answer> BlockDevice::execute(const BlockRequest& request, ThreadId here) {
@@ -89,7 +89,10 @@ Task<Status> BlockDevice::serve(GuestRequest& request) {
     if (request.offset + request.bytes > size_) co_return fail(Code::io, "the disk has shrunk");
   }
   Status status = co_await disk.serve(request);
-  if (lacks_space(status)) status = co_await wait_for_space(request, std::move(status));
+  if (lacks_space(status)) {  // QEMU cannot pause a guest for us, so its request waits
+    complain("the guest is waiting", status.error());
+    co_return fail(Code::interrupted, "{}", status.error().message);
+  }
   const bool is_change =
       request.operation == Operation::write || request.operation == Operation::discard;
   if (status && is_change && must_sync_changes()) {
@@ -98,17 +101,6 @@ Task<Status> BlockDevice::serve(GuestRequest& request) {
   }
   if (!status && !failed_with(status, Code::interrupted) && phase_ != Phase::leaving)
     complain("a request failed", status.error());
-  co_return status;
-}
-
-Task<Status> BlockDevice::wait_for_space(GuestRequest& request, Status status) {
-  Instant deadline = loop.now() + patience_for_space;
-  while (lacks_space(status) && loop.now() < deadline) {
-    if (phase_ != Phase::running) co_return fail(Code::interrupted, "its rings are stopping");
-    complain("the guest is waiting", status.error());
-    co_await phase_changed_.wait_for(space_retry_interval);
-    status = co_await disk.serve(request);
-  }
   co_return status;
 }
 

@@ -58,14 +58,12 @@ class BlockDevice final : private FrontEnd {
   bool holds_the_lease() const override { return true; }
 
   Task<Answer> answer_without_io(const BlockRequest& request);
-  Task<Status> wait_for_space(GuestRequest& request, Status status);
   bool must_sync_changes() const;
 
   GuestDisk& guest_disk_ = disk.guest_disk();
   const bool is_read_only_ = disk.is_read_only();
   std::atomic<uint64_t> size_ = 0;  // for workers
   std::atomic<Phase> phase_ = Phase::running;
-  Signal phase_changed_{loop};
   std::optional<Instant> last_complaint_;
 };
 

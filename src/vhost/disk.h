@@ -12,7 +12,7 @@
 
 namespace atsfs::vhost {
 
-// QEMU cannot pause a guest for us, so on a full volume or array the guest waits instead.
+// How long a guest's start waits for a full array. Its requests wait without limit.
 inline constexpr Duration patience_for_space = 10min;
 
 struct DiskShape {

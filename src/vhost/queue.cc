@@ -7,6 +7,7 @@ namespace atsfs::vhost {
 namespace {
 
 constexpr uint64_t bytes_copied_in_a_turn = MiB;
+constexpr Duration pause_before_a_repeat = 500ms, look_for_a_stop = 20ms;
 
 // The thread's, or a thousand queues would each keep what their deepest moment took.
 constexpr size_t max_spare_chains = 512;
@@ -256,12 +257,19 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request,
                     ImageQueue::Lane::Running running) {
   ThreadId here = thread_;
   EventLoop& origin = loop();
-  origin.lookout().note_request(origin.now());
-  const BlockDevice::Answer status =
-      co_await (running.buffer_bytes > 0 ? execute_on_a_copy(request, running.buffer_bytes, here)
-                                         : device_.execute(request, here));
-  origin.lookout().note_answer(origin.now());
-  lane_on(here).note_end(running);
+  ImageQueue::Lane& lane = lane_on(here);
+  const bool needs_copy = running.buffer_bytes > 0;
+  BlockDevice::Answer status;
+  for (;;) {
+    origin.lookout().note_request(origin.now());
+    status = co_await (needs_copy ? execute_on_a_copy(request, running.buffer_bytes, here)
+                                  : device_.execute(request, here));
+    origin.lookout().note_answer(origin.now());
+    lane.note_end(running);
+    if (status || !co_await wait_to_repeat(origin, lane)) break;
+    const auto turn = co_await lane.take_turn();
+    running = lane.note_start(request.weight(), needs_copy ? request.bytes : 0);
+  }
   for (;;) {
     while (here != thread_) co_await device_.loop_of(here = thread_).enter();
     if (here != the_core || station_ == the_core) break;
@@ -283,6 +291,17 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request,
   pace_.note_answer();
   if (pace_.is_worth_looking()) wake();
   if (stopping_) lane_on(here).wake();
+}
+
+// It holds no memory and no place in its lane meanwhile, so that other requests can pass it. False
+// if it is to go back into its ring instead.
+Task<bool> Queue::wait_to_repeat(EventLoop& here, ImageQueue::Lane& lane) {
+  const Instant due = here.now() + pause_before_a_repeat;
+  while (device_.phase() == BlockDevice::Phase::running) {
+    if (here.now() >= due && lane.may_start({})) co_return true;
+    co_await here.sleep(look_for_a_stop);
+  }
+  co_return false;
 }
 
 // In several pieces only if it is huge, or memory is short. No disk promises to do it all at once.

@@ -18,7 +18,6 @@ from kernels import OldestKernel
 from test_guests_sizes import Qemu, create_image
 from test_restart import restart_while_held, start_program  # noqa: F401
 
-from known_issues import expect, known_issue
 from mounted import KiB, MiB, doomed, fails_with, opened, run, succeeds
 from processes import ROOT, program, wait_until
 
@@ -328,14 +327,14 @@ def test_an_old_reader_does_not_cost_a_new_program_its_truncate(make_scene):
             assert ctypes.CDLL(None).ftruncate(log, ctypes.c_long(10)) == 0
 
 
-@known_issue("after a resume, a program's own truncate looks like the kernel's")
 def test_a_resumed_program_takes_back_its_own_growth(make_scene):
     scene = make_scene()
     with doomed(scene.mount, APPEND) as log:
         scene.fence(log)
         scene.resume()
         os.write(log, b"BBBB")
-        expect(ctypes.CDLL(None).ftruncate(log, ctypes.c_long(10)) == 0, "EINTR")
+        assert ctypes.CDLL(None).ftruncate(log, ctypes.c_long(10)) == 0
+        assert os.fstat(log).st_size == 10
 
 
 @contextlib.contextmanager
