@@ -3,7 +3,7 @@
 A model that wrote none of the code attacked each proof for [the array](../incurable-on-the-array.md), for [files](../what-no-host-can-cure.md)
 and for [appends](../bugs/append-by-an-impostor.md), at 13190c2b. The verdicts are model-labelled, and the numbers are those of the known issues.
 
-**Of 19 proofs, five fall, three fall in part, and eleven stand.** No cure below has been built into atsfs. Only those that say *tried* were run;
+**Of 19 proofs, five fall, three fall in part, and eleven stand.** No cure below had been built into atsfs then. Only those that say *tried* were run;
 the rest is argument, and what it says of Linux, QEMU and SCSI is recalled.
 
 ## Those that fall

@@ -805,9 +805,9 @@ def test_without_its_guard_an_asynchronous_read_ends_early(without_guard):
 
 def test_without_its_guard_an_append_misses_the_end(without_guard):
     kernel, file = without_guard("foreign_size_outdates_a_node")
-    with kernel.open(file.name, ">>") as call:
+    with kernel.open(file.name, "<>") as call:  # with O_APPEND, the gap would be refused
         shrink(file)
-        call("write", "sync", 0, "CC")
+        call("write", "sync", 0, "CC", "append")
     assert file.read_bytes() == b"AAAA" + bytes(4) + b"CC"
 
 

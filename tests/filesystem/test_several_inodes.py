@@ -519,9 +519,11 @@ def test_an_append_to_an_export_leaves_no_gap_after_a_shrink(make_scene):
     assert append_after_a_stat_has_crossed_a_shrink(make_scene()) == b"AAAAB"
 
 
-def test_without_its_guard_an_append_to_an_export_leaves_a_gap(make_scene):
+def test_without_its_guard_an_append_to_an_export_would_leave_a_gap(make_scene):
     scene = make_scene(without="shrunk_root_is_seen_to_have_its_size")
-    assert append_after_a_stat_has_crossed_a_shrink(scene) == b"AAAA" + bytes(4) + b"B"
+    with fails_with(errno.EINVAL):
+        append_after_a_stat_has_crossed_a_shrink(scene)
+    assert "would leave a gap" in scene.host.log_text()
 
 
 def test_stat_shows_what_a_stalled_writer_has_fsynced(make_scene, start_program):
