@@ -5,7 +5,6 @@
 #include "base/hooks.h"
 #include "cluster/events.h"
 #include "cluster/rollback_mark.h"
-#include "device/recent_changes.h"
 
 namespace atsfs {
 namespace {
@@ -45,22 +44,6 @@ constexpr uint64_t bytes_before_the_trail = 8 * KiB;
 
 std::span<uint8_t> trail_in(LastingMemory& memory) {
   return memory.bytes().subspan(bytes_before_the_trail);
-}
-
-Task<Result<bool>> try_to_read(HostSession& session, Sector first, std::span<uint8_t> into) {
-  const Status read = co_await session.read(first, into, Lane::control);
-  CO_TRY(session.alive());
-  co_return read.has_value();
-}
-
-// Its slot shows only a rollback to before its last heartbeat.
-Task<Result<bool>> has_lost_a_change(HostSession& session, LastingMemory& memory, Incarnation life,
-                                     Key key) {
-  auto trail = ChangeTrail::find(trail_in(memory), key);
-  if (!trail) co_return false;
-  co_return co_await RecentChanges::is_one_missing_from(
-      session.runtime(), *std::move(trail), rollback_mark_of(session.geometry(), life, 0),
-      std::bind_front(try_to_read, std::ref(session)));
 }
 
 }  // namespace
@@ -105,8 +88,11 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
     if (!is_reused && ending != Ending::farewell) ending = Ending::takeover;  // its slot is proof
   }
   if (ending == Ending::takeover && !is_another_history(slot)) {
-    CO_ASSIGN(const bool has_gone_back,
-              co_await has_lost_a_change(session_, memory_->whole, record_.life(), {record_.key}));
+    // Its slot shows only a rollback to before its last heartbeat.
+    const Result<bool> lacks_a_change = co_await session_.device().lacks_part_of_a_trail(
+        trail_in(memory_->whole), {record_.key},
+        rollback_mark_of(session_.geometry(), record_.life(), record_.version));
+    CO_ASSIGN(const bool has_gone_back, session_.watch(lacks_a_change));
     if (has_gone_back) ending = Ending::not_on_this_lun;
   }
   if (ending == Ending::unknown) {

@@ -207,6 +207,11 @@ class Device {
   virtual void set_rollback_mark(RollbackMark rollback_mark) = 0;
   // From now on the next process can look for this one's last changes: see change_trail.h.
   virtual void leave_a_trail(std::span<uint8_t> /*memory*/, Key /*owner*/) {}
+  // Whether the LUN lacks one of those changes. `mark` describes their owner's slot.
+  virtual Task<Result<bool>> lacks_part_of_a_trail(std::span<uint8_t> /*memory*/, Key /*owner*/,
+                                                   RollbackMark /*mark*/) {
+    co_return false;
+  }
 
   // Ends each session that has had a command for `age`, where a session can be ended. Commands are
   // then sent again as ever, but for those now in the recovery lane: once no copy of them is left,

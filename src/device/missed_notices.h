@@ -28,12 +28,13 @@ class MissedNotices {
   void note_new_path();
   // For a reply that has just come. A heartbeat's does not wait for the witnesses.
   Task<Status> rule_out(Lane lane);
+  // A RecentChanges::Read, by any path.
+  Task<Result<bool>> try_to_read(Sector first, std::span<uint8_t> bytes);
 
  private:
   Task<> look(uint64_t notices);
   Task<Status> check_mark();
   Task<Status> check_witnesses();
-  Task<Result<bool>> try_to_read(Sector first, std::span<uint8_t> bytes);
 
   Runtime& core_;
   PathSet& paths_;

@@ -71,6 +71,15 @@ void ScsiDevice::set_rollback_mark(RollbackMark rollback_mark) {
   lun_.set_rollback_mark(std::move(rollback_mark));
 }
 
+Task<Result<bool>> ScsiDevice::lacks_part_of_a_trail(std::span<uint8_t> memory, Key owner,
+                                                     RollbackMark mark) {
+  std::optional<ChangeTrail::Found> trail = ChangeTrail::find(memory, owner);
+  if (!trail) co_return false;
+  co_return co_await RecentChanges::is_one_missing_from(
+      runtime_, *std::move(trail), std::move(mark),
+      std::bind_front(&MissedNotices::try_to_read, &missed_notices_));
+}
+
 void ScsiDevice::abandon(std::string reason) {
   paths_.end(std::move(reason));
   abandoned_.notify_all();

@@ -74,6 +74,8 @@ class ScsiDevice final : public Device {
   void leave_a_trail(std::span<uint8_t> memory, Key owner) override {
     recent_.leave_a_trail(memory, owner);
   }
+  Task<Result<bool>> lacks_part_of_a_trail(std::span<uint8_t> memory, Key owner,
+                                           RollbackMark mark) override;
   void recall(Duration age) override { paths_.recall(age); }
   void hold_changes_after(Instant time) override { paths_.hold_changes_after(time); }
   size_t workers() const override { return worker_budgets_.size(); }
