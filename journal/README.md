@@ -19,6 +19,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The file is its own free list](freeing.md)
 - [Zeros are damage](zeros-are-damage.md)
 - [A file's name is in its inode](names.md)
+- [Names in one round](quick-names.md)
 - [Claims in doubt, and writes that are not over](claims-in-doubt.md)
 - [How a reader with no lease keeps up with a writer](reader-lag.md)
 - [Locks across hosts, and data that follows them](locks.md)

@@ -37,7 +37,11 @@ Task<Status> get_attributes(Request request, fuse_ino_t inode, fuse_file_info in
   }
   co_await request.filesystem.size_refresher.wait_for_notice(inode);
   auto volume = co_await request.volume();
-  CO_ASSIGN(Attributes attributes, co_await volume->attributes(request.file()));
+  std::shared_ptr<const Walks::Step> step;
+  if (request.connection.is_the_mount() && !request.filesystem.nodes.find(inode))
+    step = request.filesystem.walks.enter(request.header.pid, volume, file_id(inode));
+  CO_ASSIGN(Attributes attributes,
+            co_await volume->attributes(request.file(), step ? &step->ahead : nullptr));
   // Only lseek names its descriptor here.
   if (info.fh) {
     co_await renew_node(request, request.opening(info.fh), attributes);
@@ -137,10 +141,12 @@ void describe_filesystem(fuse_req_t raw, fuse_ino_t) {
   fuse_reply_statfs(raw, &answer);
 }
 
+bool is_an_acl(std::string_view name) { return name.starts_with("system."); }
+
 // ACLs would be stored and not enforced. Capabilities mean nothing on a nosuid mount, and the
 // kernel asks for them before changes, which should not cost a read of the LUN.
 bool is_storable(std::string_view name) {
-  return !name.starts_with("system.") && name != "security.capability";
+  return !is_an_acl(name) && name != "security.capability";
 }
 
 Status reply_xattr_bytes(Request request, const std::string& bytes, size_t room) {
@@ -159,12 +165,17 @@ Task<Status> get_xattr(Request request, fuse_ino_t, std::string name, size_t roo
     const LocalWriters writers = request.filesystem.files.writers_of(request.file());
     co_return reply_xattr_bytes(request, {char(writers)}, room);
   }
+  if (is_an_acl(name)) co_return request.reply_errno(EOPNOTSUPP);
   if (!is_storable(name)) co_return request.reply_errno(ENODATA);
   auto volume = co_await request.volume();
   if (name.starts_with("user."))
     CO_TRY(co_await volume->check_access(request.file(), right_to_read, request.caller()));
-  CO_ASSIGN(std::string value, co_await volume->get_xattr(request.file(), name));
-  co_return reply_xattr_bytes(request, value, room);
+  const Result<std::string> value = co_await volume->get_xattr(request.file(), name);
+  // Where SELinux is on, the kernel answers for the whole mount. `ls -l` stops asking at this.
+  if (failed_with(value, Code::no_attribute) && name == "security.selinux")
+    co_return request.reply_errno(EOPNOTSUPP);
+  CO_TRY(value);
+  co_return reply_xattr_bytes(request, *value, room);
 }
 
 Task<Status> list_xattrs(Request request, fuse_ino_t, size_t room) {

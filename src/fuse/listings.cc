@@ -1,5 +1,7 @@
 #include "fuse/listings.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -13,6 +15,10 @@ constexpr uint64_t max_part_bytes = Listings::max_bytes / 2;
 constexpr uint64_t bytes_per_part = 256, bytes_per_entry = 128;
 
 }  // namespace
+
+off_t Listings::position_of(std::string_view name) {
+  return off_t(XXH3_64bits(name.data(), name.size()) >> 2) + 1;
+}
 
 void Listings::keep(uint64_t handle, uint32_t user, off_t position, Listing listing) {
   Part part{user, position, std::numeric_limits<off_t>::max(), bytes_per_part, {}};

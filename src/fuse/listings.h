@@ -20,6 +20,8 @@ class Listings {
 
   static constexpr uint64_t max_bytes = 2 * MiB;
 
+  static off_t position_of(std::string_view name);  // unless another name has it
+
   explicit Listings(Runtime& runtime) : makers_(runtime, 2, 1) {}
 
   // A listing takes memory while it is made, too. So each user makes one at a time.

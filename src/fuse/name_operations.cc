@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include "fuse/request.h"
 
@@ -15,10 +14,11 @@ constexpr std::string_view no_name = "/";
 
 // Fails unless the caller may make a file there.
 Task<Result<Ownership>> new_ownership(Request request, Volume& volume, FileId directory,
-                                      mode_t mode, FileKind kind) {
+                                      mode_t mode, FileKind kind,
+                                      const LookAhead* ahead = nullptr) {
   const fuse_ctx* caller = fuse_req_ctx(request.raw);
   Ownership ownership{.mode = mode & 07777, .user = caller->uid, .group = caller->gid};
-  CO_ASSIGN(Attributes parent, co_await volume.attributes(directory));
+  CO_ASSIGN(Attributes parent, co_await volume.attributes(directory, ahead));
   CO_TRY(request.caller().check_access(parent.ownership, parent.kind, right_to_change_names));
   if (parent.ownership.mode & S_ISGID) {
     ownership.group = parent.ownership.group;
@@ -51,10 +51,12 @@ Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId dir
     CO_ASSIGN(std::unique_ptr<Handle> handle, co_await volume.open(made->id));
     co_return OpenedFile{*made, std::move(handle)};
   }
+  const auto step = request.filesystem.walks.step_of(request.header.pid, volume, directory);
+  const LookAhead* const ahead = step ? &step->ahead : nullptr;
   CO_ASSIGN(Ownership ownership,
-            co_await new_ownership(request, volume, directory, mode, FileKind::regular));
+            co_await new_ownership(request, volume, directory, mode, FileKind::regular, ahead));
   if (name == no_name) co_return co_await volume.create_unnamed(ownership);
-  co_return co_await volume.create(directory, name, ownership, &request.note.commit);
+  co_return co_await volume.create(directory, name, ownership, &request.note.commit, ahead);
 }
 
 Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
@@ -65,8 +67,12 @@ Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
               co_await volume->attributes(request.filesystem.nodes.file_of(*node)));
     co_return request.reply_node(*node, found);
   }
-  CO_TRY(co_await volume->check_access(file_id(parent), right_to_search, request.caller()));
-  const Result<Attributes> found = co_await volume->lookup(file_id(parent), name);
+  Walks& walks = request.filesystem.walks;
+  walks.note_lookup(file_id(parent), name);
+  const auto step = walks.step_of(request.header.pid, *volume, file_id(parent));
+  if (step) request.arrived = step->sent;
+  const Result<Attributes> found = co_await volume->lookup(file_id(parent), name, request.caller(),
+                                                           step ? &step->ahead : nullptr);
   if (failed_with(found, Code::not_found))
     co_return co_await look_up_snapshot(request, *volume, file_id(parent), name);
   CO_ASSIGN(const Attributes attributes, found);
@@ -226,8 +232,8 @@ Task<Result<Listings::Listing>> list_with_dots(Volume& volume, FileId directory)
   Listings::Listing listing{{1, {".", directory, FileKind::directory}},
                             {2, {"..", parent, FileKind::directory}}};
   for (DirectoryEntry& entry : entries) {
-    auto position = off_t(XXH3_64bits(entry.name.data(), entry.name.size()) >> 2);
-    while (!listing.try_emplace(++position, std::move(entry)).second) continue;
+    off_t position = Listings::position_of(entry.name);
+    while (!listing.try_emplace(position, std::move(entry)).second) ++position;
   }
   co_return listing;
 }
@@ -243,6 +249,7 @@ Task<Status> read_directory(Request request, fuse_ino_t inode, size_t size, off_
     CO_ASSIGN(Listings::Listing listing, co_await list_with_dots(*volume, file_id(inode)));
     listings.keep(info.fh, user, offset, std::move(listing));
   }
+  request.filesystem.walks.note_listing(file_id(inode), info.fh);
   const Listings::Listing& entries = *listings.find(info.fh, offset);
   std::vector<char> answer(size);
   size_t used = 0;

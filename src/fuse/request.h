@@ -24,6 +24,7 @@
 #include "fuse/read_answers.h"
 #include "fuse/size_refresher.h"
 #include "fuse/snapshot_files.h"
+#include "fuse/walks.h"
 #include "machine/programs.h"
 #include "restart/page_expiry.h"
 
@@ -58,6 +59,7 @@ struct Filesystem {
   SizeRefresher size_refresher{host, files, nodes, notices, connections};
   FailureLog failures;
   Listings listings;
+  Walks walks{host.loop(), listings};
   Programs programs{host.loop()};
   ReadAnswers answers;  // for any thread
 };
@@ -124,7 +126,7 @@ class Request {
   KeptRequests::Buffer& buffer;
   const fuse_in_header& header = buffer.header;
   RequestNote& note = buffer.note;
-  const Instant arrived = filesystem.host.loop().now();
+  Instant arrived = filesystem.host.loop().now();  // or when the reads for its answer were sent
 };
 
 fuse_attr to_kernel(const Attributes& attributes);

@@ -66,12 +66,17 @@ Task<Result<std::unique_ptr<Handle>>> Images::create() {
   HostSession& session = context_.session;
   const uint32_t files = context_.geometry().files;
   const Duration deadline = context_.deadline(session.patience());
+  CO_ASSIGN(auto from_spares,
+            co_await create_among(first_spare_, std::exchange(spare_records_, {})));
+  if (from_spares) co_return from_spares;
   // As for blocks, the table is full only if no deletion was under way before it was read.
   for (bool more_to_come = true;;) {
     FileIndex next{uint32_t(session.runtime().random() % files)};
     for (uint32_t left = files, stride = indexes_per_read; left > 0;) {
       const uint32_t count = std::min({stride, left, files - next.value});
-      CO_ASSIGN(auto handle, co_await create_among(next, count));
+      CO_ASSIGN(Bytes table, co_await session.read_table(context_.geometry().lease(next), 2 * count,
+                                                         Lane::metadata));
+      CO_ASSIGN(auto handle, co_await create_among(next, std::move(table)));
       if (handle) co_return handle;
       left -= count;
       next = {(next.value + count) % files};
@@ -92,10 +97,9 @@ Task<Result<std::unique_ptr<Handle>>> Images::create() {
 }
 
 // Null if none of them is to be had.
-Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, uint32_t count) {
+Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, Bytes table) {
   const Geometry& geometry = context_.geometry();
-  CO_ASSIGN(Bytes table,
-            co_await context_.session.read_table(geometry.lease(first), 2 * count, Lane::metadata));
+  const auto count = uint32_t(table.size() / (2 * sector_bytes));
   for (uint32_t step = 0; step < count; ++step) {
     const FileIndex index = first + step;
     auto lease = decode<LeaseRecord>(sector_at(table, 2 * step), geometry, geometry.lease(index));
@@ -113,6 +117,10 @@ Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, uint
               co_await handle->image().create(handle->user(), sector_at(table, 2 * step)));
     if (!won) continue;
     handle->note_lease();
+    first_spare_ = index + 1;
+    const auto rest =
+        sector_at(table, 2 * (step + 1), 2 * std::min(count - step - 1, indexes_per_read));
+    spare_records_.assign(rest.begin(), rest.end());
     co_return handle;
   }
   co_return nullptr;

@@ -30,10 +30,13 @@ class Images {
  private:
   Task<> heed_notices();
   Task<Status> record_roots();
-  Task<Result<std::unique_ptr<Handle>>> create_among(FileIndex first, uint32_t count);
+  Task<Result<std::unique_ptr<Handle>>> create_among(FileIndex first, Bytes table);
 
   ImageContext& context_;
   std::map<FileId, std::shared_ptr<Image>> images_;
+  // What the last create left of its piece of the file table. A compare-and-write checks it.
+  FileIndex first_spare_;
+  Bytes spare_records_;
 };
 
 }  // namespace atsfs

@@ -65,7 +65,10 @@ Task<Result<bool>> Views::load() {
   const uint64_t ticket = ++tickets_;
   const Instant began = session_.runtime().now();
   const uint64_t moves = lease_holder_.moves();
-  CO_ASSIGN(FileRecords records, co_await read_file(session_, id_));
+  Look look(session_, context_.sightings);
+  look.expect_file(id_.index);
+  look.expect_root(id_.index);
+  CO_ASSIGN(FileRecords records, co_await look.file(id_));
   if (!records.is_linked() && lease_holder_.moves() != moves) co_return false;  // our own orphan
   if (!records.is_linked()) co_return fail(file_is_gone());
   if (records.inode.kind == FileKind::directory) co_return fail(Code::is_directory, "a directory");
@@ -80,7 +83,8 @@ Task<Result<bool>> Views::load() {
   do {
     CO_ASSIGN(changes, co_await journal.read_on());
     if (changes) break;
-    CO_ASSIGN(root, co_await read_root(session_, id_, records.lease.has_root));
+    if (records.lease.writer && guard("writer_ends_a_views_look")) look.end();
+    CO_ASSIGN(root, co_await look.root(id_, records.lease.has_root));
   } while (must_read_on());
   // A writer has come since, and its checkpoint may have sent that root ahead of its leaves.
   if (root.page.applied_tenure > records.lease.tenure) {

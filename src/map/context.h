@@ -5,6 +5,7 @@
 #include "map/block_map.h"
 #include "map/fair_share.h"
 #include "map/growth_gate.h"
+#include "map/look.h"
 #include "map/patch_window.h"
 #include "space/pool.h"
 
@@ -30,6 +31,7 @@ struct ImageContext : LeaseContext {
   Semaphore reading_ahead{session.runtime()};
   Semaphore reading_emptied_blocks{session.runtime(), 4};  // a MiB each: see part_discards.h
   PatchWindow patching{session.runtime()};
+  Sightings sightings{};
   bool records_times = false;    // see names/attributes.h
   bool keeps_snapshots = false;  // see MountOptions
   bool is_hurried = false;       // see Volume::hurry()

@@ -36,9 +36,9 @@ Status edit_xattrs(std::vector<Xattr>& xattrs, const std::string& name, const Xa
 
 }  // namespace
 
-Task<Status> check_access(HostSession& session, FileId file, uint32_t rights, Caller caller) {
+Task<Status> check_access(Look& look, FileId file, uint32_t rights, Caller caller) {
   if (caller.is_trusted()) co_return ok();
-  CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
+  CO_ASSIGN(const FileRecords records, co_await look.file(file));
   co_return caller.check_access(records.inode.ownership, records.inode.kind, rights);
 }
 
@@ -93,7 +93,8 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents_at_rest(FileId fil
   const Instant deadline = session_.runtime().now() + wait_for_a_close;
   for (;;) {
     const LeaseRecord before = records.lease;
-    CO_ASSIGN(const Extents known, co_await extents_if_sound(file, records.inode.kind));
+    Look look(session_, context_.sightings);
+    CO_ASSIGN(const Extents known, co_await extents_if_sound(look, file, records.inode.kind));
     if (!context_.records_times) co_return known;
     CO_ASSIGN(records, co_await read_file(session_, file));
     const bool is_unchanged =
@@ -111,8 +112,14 @@ void FileAttributes::Extents::add(const Unpublished& changes) {
   allocated_bytes = std::max<uint64_t>(allocated_bytes, changes.live_blocks() * block_bytes);
 }
 
-Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileKind kind,
-                                                              bool has_root) {
+void FileAttributes::expect(Look& look, FileId file) const {
+  look.expect_file(file.index);
+  const std::shared_ptr<Image> image = images_.find(file);
+  if (!image || !image->try_read()) look.expect_root(file.index);
+}
+
+Task<Result<FileAttributes::Extents>> FileAttributes::extents(Look& look, FileId file,
+                                                              FileKind kind, bool has_root) {
   if (kind == FileKind::directory) co_return Extents{};
   auto summary = [](const RootPage& root) {
     return Extents{root.size, root.live_blocks * block_bytes, root.written_at};
@@ -127,19 +134,20 @@ Task<Result<FileAttributes::Extents>> FileAttributes::extents(FileId file, FileK
     // Wait out a release, or the disk could be behind what this host has already answered.
     if (image->is_writer()) CO_TRY(co_await image->publish());
   }
-  CO_ASSIGN(const auto root, co_await read_root(session_, file, has_root));
+  CO_ASSIGN(const auto root, co_await look.root(file, has_root));
   // A root that the index's next file has written reads as blank.
-  if (root.page.write_count == 0) CO_TRY(co_await read_file(session_, file));
+  if (root.page.write_count == 0) CO_TRY(co_await look.file(file));
   co_return summary(root.page);
 }
 
 // A size that was fsynced may be only in its writer's journal, and stays so while that is stalled.
 // Ask before reading the root.
-Task<Result<Unpublished>> FileAttributes::unpublished(FileId file, LeaseRecord lease) {
+Task<Result<Unpublished>> FileAttributes::unpublished(Look& look, FileId file, LeaseRecord lease) {
   const std::shared_ptr<Image> image = images_.find(file);
   const bool is_without_lease =
       !(image && image->try_read()) && guard("open_file_has_its_writers_size");
   if (!is_without_lease) co_return Unpublished{};
+  if (lease.writer && guard("writer_ends_a_look")) look.end();
   PeerJournal journal(session_, context_.registry, file.index, lease);
   std::optional<PeerJournal::Records> found;
   while (!found && !journal.is_overtaken()) {
@@ -153,15 +161,16 @@ Task<Result<Unpublished>> FileAttributes::unpublished(FileId file, LeaseRecord l
 // A lookup saves itself a read, unless it could set back the size of a file that is open here.
 // QEMU asks for that before it locks an image, and never again. If its lock takes the writer over,
 // it must already have the size that the replay will give, or it reads zeros past the old end.
-Task<Result<Unpublished>> FileAttributes::unpublished_if_open(FileId file) {
+Task<Result<Unpublished>> FileAttributes::unpublished_if_open(Look& look, FileId file) {
   const std::shared_ptr<Image> image = images_.find(file);
   if (!image || image->try_read()) co_return Unpublished{};
-  CO_ASSIGN(const FileRecords records, co_await read_file(session_, file));
-  co_return co_await unpublished(file, records.lease);
+  CO_ASSIGN(const FileRecords records, co_await look.file(file));
+  co_return co_await unpublished(look, file, records.lease);
 }
 
-Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(FileId file, FileKind kind) {
-  auto known = co_await extents(file, kind, false);
+Task<Result<FileAttributes::Extents>> FileAttributes::extents_if_sound(Look& look, FileId file,
+                                                                       FileKind kind) {
+  auto known = co_await extents(look, file, kind, false);
   co_return failed_with(known, Code::damaged) ? Extents{} : known;
 }
 
@@ -186,9 +195,9 @@ Attributes FileAttributes::combine(FileId file, const InodeRecord& inode, Extent
           .changed = std::max(inode.changed, latest_write)};
 }
 
-Task<Result<Attributes>> FileAttributes::describe(FileId file, InodeRecord inode) {
-  const auto newer = co_await unpublished_if_open(file);
-  CO_ASSIGN(Extents known, co_await extents_if_sound(file, inode.kind));
+Task<Result<Attributes>> FileAttributes::describe(Look& look, FileId file, InodeRecord inode) {
+  const auto newer = co_await unpublished_if_open(look, file);
+  CO_ASSIGN(Extents known, co_await extents_if_sound(look, file, inode.kind));
   if (newer) known.add(*newer);
   co_return combine(file, inode, known);
 }
@@ -204,12 +213,14 @@ Task<Status> FileAttributes::require_sound_slot(Incarnation writer) {
   co_return co_await slot.load();
 }
 
-Task<Result<Attributes>> FileAttributes::get(FileId file) {
-  CO_ASSIGN(FileRecords records, co_await read_file(session_, file));
+Task<Result<Attributes>> FileAttributes::get(Look& look, FileId file) {
+  if (look.has_seen_root(file.index)) expect(look, file);
+  CO_ASSIGN(FileRecords records, co_await look.file(file));
   if (records.lease.damaged) co_return fail(map_is_incomplete());
   CO_TRY(co_await require_sound_slot(records.lease.writer));
-  CO_ASSIGN(const Unpublished newer, co_await unpublished(file, records.lease));
-  CO_ASSIGN(Extents known, co_await extents(file, records.inode.kind, records.lease.has_root));
+  CO_ASSIGN(const Unpublished newer, co_await unpublished(look, file, records.lease));
+  CO_ASSIGN(Extents known,
+            co_await extents(look, file, records.inode.kind, records.lease.has_root));
   known.add(newer);
   co_return combine(file, records.inode, known);
 }
@@ -251,7 +262,8 @@ Task<Result<Attributes>> FileAttributes::change(FileId file, AttributeChanges ch
   if (!status && replaced_time) written_here->note_time_in_inode(*replaced_time);
   CO_TRY(status);
   note_win(note);
-  co_return co_await describe(file, inode.record());
+  Look look(session_, context_.sightings);
+  co_return co_await describe(look, file, inode.record());
 }
 
 Task<Result<std::vector<Xattr>>> FileAttributes::read_xattrs(FileId file, Sector first,

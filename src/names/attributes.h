@@ -18,7 +18,7 @@
 namespace atsfs {
 
 // By its inode as it is now. For root that takes no read.
-Task<Status> check_access(HostSession& session, FileId file, uint32_t rights, Caller caller);
+Task<Status> check_access(Look& look, FileId file, uint32_t rights, Caller caller);
 
 // From an attribute's value, which is empty if it has none, to the next. Nothing removes it.
 using XattrEdit = std::function<std::optional<std::string>(const std::string&)>;
@@ -29,11 +29,13 @@ class FileAttributes {
 
   void start();
 
+  // What get() and describe() read of a regular file.
+  void expect(Look& look, FileId file) const;
   // Code::damaged if the file's size cannot be known.
-  Task<Result<Attributes>> get(FileId file);
+  Task<Result<Attributes>> get(Look& look, FileId file);
   // When the inode has just been read. This succeeds whatever the state of the map, or a damaged
   // file could not be looked up to be deleted. So only get() may answer a stat.
-  Task<Result<Attributes>> describe(FileId file, InodeRecord inode);
+  Task<Result<Attributes>> describe(Look& look, FileId file, InodeRecord inode);
   Task<Result<Attributes>> change(FileId file, AttributeChanges changes, CommitNote* note,
                                   Caller caller);
 
@@ -57,12 +59,12 @@ class FileAttributes {
   Task<Status> record_time(std::shared_ptr<Content> content);
   bool has_foreign_writer(const LeaseRecord& lease) const;
 
-  Task<Result<Extents>> extents(FileId file, FileKind kind, bool has_root);
-  Task<Result<Extents>> extents_if_sound(FileId file, FileKind kind);
+  Task<Result<Extents>> extents(Look& look, FileId file, FileKind kind, bool has_root);
+  Task<Result<Extents>> extents_if_sound(Look& look, FileId file, FileKind kind);
   // Code::busy if another host goes on writing the file. It keeps `records` up to date.
   Task<Result<Extents>> extents_at_rest(FileId file, FileRecords& records);
-  Task<Result<Unpublished>> unpublished(FileId file, LeaseRecord lease);
-  Task<Result<Unpublished>> unpublished_if_open(FileId file);
+  Task<Result<Unpublished>> unpublished(Look& look, FileId file, LeaseRecord lease);
+  Task<Result<Unpublished>> unpublished_if_open(Look& look, FileId file);
   Task<Status> require_sound_slot(Incarnation writer);
   static Attributes combine(FileId file, const InodeRecord& inode, Extents known);
   Task<Result<std::vector<Xattr>>> read_xattrs(FileId file, Sector first, uint32_t sectors);

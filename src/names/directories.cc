@@ -26,7 +26,7 @@ Directories::Directories(ImageContext& context, Images& images, FileAttributes& 
     : session_(context.session),
       images_(images),
       attributes_(attributes),
-      index_(session_),
+      index_(context),
       locks_(context, index_),
       changes_(context, images, index_, locks_),
       running_(session_.runtime()) {}
@@ -42,8 +42,39 @@ Task<Status> Directories::close() {
   co_return ok();
 }
 
+void Directories::expect(Look& look, FileId directory, std::string_view name) const {
+  if (const std::optional<FileId> file = index_.expect(look, index_.name_of(directory, name)))
+    attributes_.expect(look, *file);
+}
+
+LookAhead Directories::look_ahead(FileId directory, std::span<const std::string> names) const {
+  Look look = index_.new_look();
+  look.expect_file(directory.index);
+  for (const std::string& name : names) expect(look, directory, name);
+  look.send();
+  return {std::move(look), changes_.count()};
+}
+
+// The kernel orders this host's calls in one directory, and must get their answers in that order.
+Look Directories::look_from(const LookAhead* ahead) const {
+  return ahead && ahead->changes == changes_.count() ? ahead->look : index_.new_look();
+}
+
+Task<Result<Attributes>> Directories::describe(Look look, FileId directory, std::string name,
+                                               Caller caller) {
+  expect(look, directory, name);
+  CO_TRY(co_await check_access(look, directory, right_to_search, std::move(caller)));
+  CO_ASSIGN(Named named, co_await lookup(look, directory, std::move(name)));
+  co_return co_await attributes_.describe(look, named.id, std::move(named.inode));
+}
+
 Task<Result<Named>> Directories::lookup(FileId directory, std::string name) {
-  Result<Named> named = co_await index_.lookup(directory, name);
+  Look look = index_.new_look();
+  co_return co_await lookup(look, directory, std::move(name));
+}
+
+Task<Result<Named>> Directories::lookup(Look& look, FileId directory, std::string name) {
+  Result<Named> named = co_await index_.lookup(look, directory, name);
   if (failed_with(named, Code::not_found) && name.starts_with(stand_in)) {
     FileIndex index;
     std::from_chars(name.data() + stand_in.size(), name.data() + name.size(), index.value);
@@ -75,7 +106,8 @@ Task<Result<std::vector<DirectoryEntry>>> Directories::list(FileId directory) {
 
 Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
                                      std::vector<DirectoryEntry>& into) {
-  auto named = co_await index_.resolve(directory, entry);
+  Look look = index_.new_look();
+  auto named = co_await index_.resolve(look, directory, entry);
   if (named && !*named) named = co_await index_.resolve(Name{directory, entry.hash});
   for (FileIndex index : {FileIndex{entry.file}, FileIndex{entry.incoming}}) {
     if (!is_bad_sector(named)) break;
@@ -93,9 +125,11 @@ Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
 }
 
 Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name, FileKind kind,
-                                             Ownership ownership, CommitNote* note) {
+                                             Ownership ownership, CommitNote* note,
+                                             const LookAhead* ahead) {
   CO_ASSIGN(auto running, begin_change());
-  Result<Named> existing = co_await lookup(directory, name);
+  Look look = look_from(ahead);
+  Result<Named> existing = co_await lookup(look, directory, name);
   if (existing) co_return fail(name_is_taken());
   if (existing.error().code != Code::not_found) co_return fail(existing.error());
 
@@ -107,10 +141,12 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
                   .directory = directory,
                   .name = name,
                   .ownership = ownership,
-                  .note = note};
-  Status status = co_await changes_.give_first_name(std::move(first_name));
+                  .note = note,
+                  .earlier = &look};
+  const Result<InodeRecord> status = co_await changes_.give_first_name(std::move(first_name));
+  look = index_.new_look();
   Result<Attributes> attributes = fail(no_such_name());
-  if (status) attributes = co_await attributes_.get(file);
+  if (status) attributes = co_await attributes_.describe(look, file, *status);
   if (!attributes || kind == FileKind::directory) (void)co_await handle->close();
   CO_TRY(status);
   CO_TRY(attributes);
@@ -126,7 +162,8 @@ Task<Result<OpenedFile>> Directories::create_unnamed(Ownership ownership) {
     next = new_inode(file, FileKind::regular, ownership, session_.runtime().wall_time());
     return Decision::write;
   });
-  Result<Attributes> attributes = co_await attributes_.describe(file, inode.record());
+  Look look = index_.new_look();
+  Result<Attributes> attributes = co_await attributes_.describe(look, file, inode.record());
   if (!status || !attributes) (void)co_await handle->close();
   CO_TRY(status);
   CO_TRY(attributes);
@@ -146,7 +183,8 @@ Task<Status> Directories::link(Handle& unnamed, FileId directory, std::string na
   CO_TRY(co_await unnamed.sync());
   Move first_name{
       .file = unnamed.id(), .directory = directory, .name = name, .mode = mode, .note = note};
-  co_return co_await changes_.give_first_name(std::move(first_name));
+  CO_TRY(co_await changes_.give_first_name(std::move(first_name)));
+  co_return ok();
 }
 
 Task<Status> Directories::rename(FileId from_directory, std::string from_name, FileId to_directory,

@@ -7,15 +7,27 @@
 
 namespace atsfs {
 
+// A round that was sent for a directory and the names that may be wanted in it. It may serve only
+// a call that had begun by then.
+struct LookAhead {
+  Look look;
+  uint64_t changes = 0;  // of names, on this host
+};
+
 class Directories {
  public:
   Directories(ImageContext& context, Images& images, FileAttributes& attributes);
 
+  LookAhead look_ahead(FileId directory, std::span<const std::string> names) const;
+  // A new one, if there is none or this host has changed a name since.
+  Look look_from(const LookAhead* ahead) const;
+
   Task<Result<Named>> lookup(FileId directory, std::string name);
+  Task<Result<Attributes>> describe(Look look, FileId directory, std::string name, Caller caller);
   Task<Result<std::vector<DirectoryEntry>>> list(FileId directory);
 
   Task<Result<OpenedFile>> create(FileId directory, std::string name, FileKind kind,
-                                  Ownership ownership, CommitNote* note);
+                                  Ownership ownership, CommitNote* note, const LookAhead* ahead);
   Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
   Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
                     CommitNote* note);
@@ -34,6 +46,8 @@ class Directories {
  private:
   // The change counts as running for as long as the entry lives.
   Result<Gate::Entry> begin_change();
+  Task<Result<Named>> lookup(Look& look, FileId directory, std::string name);
+  void expect(Look& look, FileId directory, std::string_view name) const;
   Task<Status> list_entry(FileId directory, NameEntry entry, std::vector<DirectoryEntry>& into);
 
   HostSession& session_;

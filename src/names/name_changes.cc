@@ -41,13 +41,20 @@ template <typename Try>
 Task<Status> NameChanges::repeat(Try try_once) {
   const Duration deadline = context_.deadline(session_.patience());
   for (int count = 0; count < max_name_attempts;) {
-    Attempt attempt;
+    Attempt attempt{index_.new_look()};
     Result<Tried> tried = co_await try_once(attempt);
+    ++count_;
+    TaskGroup notes(session_.runtime());
+    if (tried == Tried::done) {
+      for (FileId directory : attempt.changed_directories)
+        notes.spawn(note_change(attempt.look, directory));
+    }
     // A commit stands even if these fail. They are finished in the background.
     for (; !attempt.locked.empty(); attempt.locked.pop_back()) {
       (void)co_await locks_.unlock(attempt.locked.back());
     }
     if (attempt.outgoing) (void)co_await attempt.outgoing->close();
+    (void)co_await notes.join();
     CO_TRY(tried);
     if (attempt.directory_in_removal) {
       CO_TRY(co_await rules_.wait_for_remover(*attempt.directory_in_removal, deadline));
@@ -55,7 +62,6 @@ Task<Status> NameChanges::repeat(Try try_once) {
       ++count;
     }
     if (*tried == Tried::again) continue;
-    for (FileId directory : attempt.changed_directories) co_await note_change(directory);
     // From here on no host may report a full volume until the outgoing file's blocks are free (P7).
     if (attempt.outgoing) (void)co_await context_.tidy_queue.announced();
     co_return ok();
@@ -63,10 +69,15 @@ Task<Status> NameChanges::repeat(Try try_once) {
   co_return fail(name_is_contended());
 }
 
-Task<Status> NameChanges::give_first_name(Move move) {
+Task<Result<InodeRecord>> NameChanges::give_first_name(Move move) {
   ATSFS_ASSERT(!move.from);
-  auto try_once = [&](Attempt& attempt) { return try_move(attempt, move); };
-  co_return co_await repeat(try_once);
+  InodeRecord committed;
+  auto try_once = [&](Attempt& attempt) {
+    attempt.committed = &committed;
+    return try_move(attempt, move);
+  };
+  CO_TRY(co_await repeat(try_once));
+  co_return committed;
 }
 
 Task<Status> NameChanges::rename(FileId from_directory, std::string from_name, Move move) {
@@ -88,7 +99,7 @@ Task<Status> NameChanges::remove(FileId directory, std::string name, FileKind ki
 // As in repeat(), the commit stands even if this fails.
 Task<> NameChanges::finish(FileId directory, std::string name) {
   (void)co_await locks_.settle(index_.name_of(directory, name), NameLocks::For::request);
-  co_await note_change(directory);
+  co_await note_change(index_.new_look(), directory);
   (void)co_await context_.tidy_queue.announced();
 }
 
@@ -130,28 +141,33 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
   NameEntry target;
   for (const Name& name : in_lock_order(move.from, to)) {
     const FileIndex incoming = name == to ? move.file.index : FileIndex{};
-    CO_ASSIGN(const NameEntry entry, co_await lock(attempt, name, incoming));
+    CO_ASSIGN(const NameEntry entry, co_await lock(attempt, name, incoming, move.earlier));
     if (name == to) target = entry;
   }
 
+  Look& look = attempt.look;
+  look.expect_file(move.file.index);
   std::optional<Named> source;
   if (move.from) {
-    CO_ASSIGN(source, co_await index_.resolve(*move.from));
+    CO_ASSIGN(source, co_await index_.resolve(look, *move.from));
     if (!source || source->id != move.file) co_return Tried::again;
   }
-  CO_ASSIGN(const auto owner, co_await index_.resolve(move.directory, target));
+  if (!move.from) target.incoming = 0;  // it has never had a name
+  CO_ASSIGN(const auto owner, co_await index_.resolve(look, move.directory, target));
   Handle* const outgoing = attempt.outgoing.get();
   const auto leased = outgoing ? std::optional(outgoing->id()) : std::nullopt;
   CO_ASSIGN(const bool may_commit, may_take_name(move.name, move.mode, owner, leased));
   if (!may_commit) co_return Tried::again;
-  CO_ASSIGN(const bool is_open, co_await rules_.is_open_for_names(to));
+  CO_ASSIGN(const bool is_open, co_await rules_.is_open_for_names(look, to));
   if (!is_open) {
     attempt.directory_in_removal = move.directory;
     co_return Tried::again;
   }
-  CO_TRY(co_await check_move(move, source, owner));
-  CO_TRY(co_await commit(move));
+  CO_TRY(co_await check_move(look, move, source, owner));
+  CO_ASSIGN(InodeRecord inode, co_await commit(look, move));
   note_win(move.note);
+  if (attempt.committed) *attempt.committed = inode;
+  locks_.note_commit(to, {move.file, std::move(inode)});
   // While the name is still locked, or an unlink on this host could come first.
   if (!move.from) images_.get(move.file)->lease_holder().set_linked(true);
   if (outgoing) outgoing->image().lease_holder().set_linked(false);
@@ -166,12 +182,14 @@ NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory,
   CO_ASSIGN(bool held, co_await hold_outgoing(attempt, seen, kind, caller));
   if (!held) co_return Tried::again;
   CO_ASSIGN(NameEntry entry, co_await lock(attempt, index_.name_of(directory, name)));
-  CO_ASSIGN(auto named, co_await index_.resolve(directory, entry));
+  attempt.look.expect_file(directory.index);
+  CO_ASSIGN(auto named, co_await index_.resolve(attempt.look, directory, entry));
   if (!named || named->id != seen.id) co_return Tried::again;
-  CO_TRY(co_await check_removal(caller, *named));
+  CO_TRY(co_await check_removal(attempt.look, caller, *named));
 
   Claim<InodeRecord> inode(session_, context_.geometry().inode(seen.id.index));
-  Status unlinked = co_await inode.load_and_update([&](InodeRecord& next) {
+  CO_TRY(co_await attempt.look.load_any_copy(inode));
+  Status unlinked = co_await inode.update([&](InodeRecord& next) {
     next.linked = false;
     next.note_change(session_.runtime().wall_time());
     note_attempt(note, {.file = seen.id, .receipt = inode.receipt_of(next)});
@@ -189,9 +207,11 @@ bool NameChanges::has_locked_a_name(const Attempt& attempt) const {
   return !attempt.locked.empty() && attempt.locked.back() != rules_.moving_directories();
 }
 
-Task<Result<NameEntry>> NameChanges::lock(Attempt& attempt, Name name, FileIndex incoming) {
+Task<Result<NameEntry>> NameChanges::lock(Attempt& attempt, Name name, FileIndex incoming,
+                                          const Look* earlier) {
   ATSFS_ASSERT(!has_locked_a_name(attempt) || attempt.locked.back() < name);
-  CO_ASSIGN(NameEntry entry, co_await locks_.lock(name, incoming));
+  CO_ASSIGN(NameEntry entry,
+            co_await locks_.lock(name, incoming, NameLocks::For::request, earlier));
   attempt.locked.push_back(name);
   co_return entry;
 }
@@ -241,28 +261,30 @@ Task<Status> NameChanges::outwait_guests(FileId file, const Caller& caller) {
   }
 }
 
-Task<Status> NameChanges::check_removal(const Caller& caller, const Named& named) {
+Task<Status> NameChanges::check_removal(Look& look, const Caller& caller, const Named& named) {
   if (caller.is_trusted()) co_return ok();
-  CO_ASSIGN(const FileRecords directory, co_await read_file(session_, named.inode.parent));
+  CO_ASSIGN(const FileRecords directory, co_await look.file(named.inode.parent));
   co_return caller.check_removal(directory.inode.ownership, named.inode.ownership);
 }
 
-Task<Status> NameChanges::check_move(const Move& move, const std::optional<Named>& source,
+Task<Status> NameChanges::check_move(Look& look, const Move& move,
+                                     const std::optional<Named>& source,
                                      const std::optional<Named>& replaced) {
   const Caller& caller = move.caller;
-  if (source) CO_TRY(co_await check_removal(caller, *source));
+  if (source) CO_TRY(co_await check_removal(look, caller, *source));
   if (source && move.kind == FileKind::directory && source->inode.parent != move.directory) {
     CO_TRY(caller.check_access(source->inode.ownership, move.kind, right_to_write));  // for ".."
   }
-  if (replaced) co_return co_await check_removal(caller, *replaced);
-  co_return co_await check_access(session_, move.directory, right_to_change_names, caller);
+  if (replaced) co_return co_await check_removal(look, caller, *replaced);
+  co_return co_await check_access(look, move.directory, right_to_change_names, caller);
 }
 
-Task<Status> NameChanges::commit(const Move& move) {
+Task<Result<InodeRecord>> NameChanges::commit(const Look& look, const Move& move) {
   ATSFS_ASSERT(locks_.is_locked_here(index_.name_of(move.directory, move.name)));
   ATSFS_ASSERT(!move.from || locks_.is_locked_here(*move.from));
   Claim<InodeRecord> inode(session_, context_.geometry().inode(move.file.index));
-  co_return co_await inode.load_and_update([&](InodeRecord& next) -> Result<Decision> {
+  CO_TRY(co_await look.load_any_copy(inode));
+  const Status status = co_await inode.update([&](InodeRecord& next) -> Result<Decision> {
     const WallTime now = session_.runtime().wall_time();
     if (move.ownership && next.generation != move.file.generation) {
       next = new_inode(move.file, move.kind, *move.ownership, now);
@@ -275,16 +297,22 @@ Task<Status> NameChanges::commit(const Move& move) {
     note_attempt(move.note, {.file = move.file, .receipt = inode.receipt_of(next)});
     return Decision::write;
   });
+  CO_TRY(status);
+  co_return inode.record();
 }
 
-// One attempt: if it loses, another host has just done the same.
-Task<> NameChanges::note_change(FileId directory) {
+// The first attempt may lose to what came before the commit. If the second loses, another host has
+// just done the same.
+Task<> NameChanges::note_change(Look earlier, FileId directory) {
   Claim<InodeRecord> inode(session_, context_.geometry().inode(directory.index));
-  Status loaded = co_await inode.load();
-  if (!loaded || inode->generation != directory.generation || !inode->linked) co_return;
-  InodeRecord next = inode.record();
-  next.modified = next.changed = session_.runtime().wall_time();
-  (void)co_await inode.try_write(std::move(next));
+  const Status loaded = co_await earlier.load_any_copy(inode);
+  for (int attempt = 0; loaded && attempt < 2; ++attempt) {
+    if (inode->generation != directory.generation || !inode->linked) co_return;
+    InodeRecord next = inode.record();
+    next.modified = next.changed = session_.runtime().wall_time();
+    const Result<bool> won = co_await inode.try_write(std::move(next));
+    if (won != false) co_return;
+  }
 }
 
 }  // namespace atsfs

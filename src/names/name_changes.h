@@ -26,6 +26,7 @@ struct Move {
   std::optional<Ownership> ownership;  // if it has no inode yet
   CommitNote* note = nullptr;
   Caller caller;
+  const Look* earlier = nullptr;  // at the name, which saves its lock a read
 };
 
 InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now);
@@ -35,7 +36,7 @@ class NameChanges {
   NameChanges(ImageContext& context, Images& images, NameIndex& index, NameLocks& locks);
 
   // The caller holds the file's lease.
-  Task<Status> give_first_name(Move move);
+  Task<Result<InodeRecord>> give_first_name(Move move);
   // `move` says where to.
   Task<Status> rename(FileId from_directory, std::string from_name, Move move);
   Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note,
@@ -43,8 +44,13 @@ class NameChanges {
   // What follows the commit, for a name that an earlier daemon has changed.
   Task<> finish(FileId directory, std::string name);
 
+  // How many changes have ended on this host.
+  uint64_t count() const { return count_; }
+
  private:
   struct Attempt {
+    Look look;  // it begins once the names are locked
+    InodeRecord* committed = nullptr;
     std::vector<Name> locked;
     std::unique_ptr<Handle> outgoing;  // holds the lease of the file that is to lose its name
     std::vector<FileId> changed_directories;
@@ -61,15 +67,16 @@ class NameChanges {
                      CommitNote* note, const Caller& caller);
 
   bool has_locked_a_name(const Attempt& attempt) const;
-  Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {});
+  Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {},
+                               const Look* earlier = nullptr);
   Task<Result<bool>> hold_outgoing(Attempt& attempt, const Named& named, FileKind kind,
                                    const Caller& caller);
   Task<Status> outwait_guests(FileId file, const Caller& caller);
-  Task<Status> check_removal(const Caller& caller, const Named& named);
-  Task<Status> check_move(const Move& move, const std::optional<Named>& source,
+  Task<Status> check_removal(Look& look, const Caller& caller, const Named& named);
+  Task<Status> check_move(Look& look, const Move& move, const std::optional<Named>& source,
                           const std::optional<Named>& replaced);
-  Task<Status> commit(const Move& move);
-  Task<> note_change(FileId directory);
+  Task<Result<InodeRecord>> commit(const Look& look, const Move& move);
+  Task<> note_change(Look earlier, FileId directory);
 
   ImageContext& context_;
   HostSession& session_;
@@ -77,6 +84,7 @@ class NameChanges {
   NameIndex& index_;
   NameLocks& locks_;
   TreeRules rules_;
+  uint64_t count_ = 0;
 };
 
 }  // namespace atsfs

@@ -27,22 +27,31 @@ NameLocks::NameLocks(ImageContext& context, NameIndex& index)
       doubts_(session_, [this](Name name) { return unlock_if_left_locked(name); }),
       unlocked_(session_.runtime()) {}
 
-Task<Result<NameEntry>> NameLocks::lock(Name name, FileIndex incoming, For purpose) {
+Task<Result<NameEntry>> NameLocks::lock(Name name, FileIndex incoming, For purpose,
+                                        const Look* earlier) {
   while (is_locked_here(name)) CO_TRY(co_await session_.wait(unlocked_));
-  locked_here_.insert(name);
-  Result<NameEntry> entry = co_await lock_on_disk(name, incoming, purpose);
+  locked_here_.try_emplace(name);
+  Result<NameEntry> entry =
+      co_await lock_on_disk(name, incoming, purpose, earlier ? *earlier : index_.new_look());
   if (!entry) end_lock(name, fail(entry.error()));
   co_return entry;
 }
 
-Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, For purpose) {
+void NameLocks::note_commit(Name name, Named incoming) {
+  locked_here_.at(name).incoming = std::move(incoming);
+}
+
+Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, For purpose,
+                                                Look look) {
   ATSFS_ASSERT(is_locked_here(name));
   Registry& registry = context_.registry;
   const Incarnation self = session_.self();
   const Duration deadline = context_.deadline(session_.patience());
   Backoff backoff(session_, 200us, 50ms);
   while (!context_.has_passed(deadline)) {
-    CO_ASSIGN(auto located, co_await index_.locate(name));
+    look.reopen();
+    CO_ASSIGN(auto located, co_await index_.locate(look, name));
+    look = index_.new_look();
     NameEntry* entry = located.find(name.hash);
     if (!entry && located.record.entries.size() == bucket_capacity) {
       if (!located.is_own) {
@@ -62,7 +71,11 @@ Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, F
       if (!holder) entry->incoming = uint16_t(incoming.value);
       CO_ASSIGN(won, co_await located.bucket->try_write(located.record));
     }
-    if (won && !holder) co_return *entry;
+    if (won && !holder) {
+      const NameEntry locked = *entry;
+      locked_here_.at(name).located = std::move(located);
+      co_return locked;
+    }
     if (won) {
       reached("abandoned_name_lock_settled");
       CO_TRY(co_await unlock_on_disk(name));
@@ -100,18 +113,25 @@ void NameLocks::end_lock(Name name, const Status& outcome) {
 Task<Status> NameLocks::unlock_if_left_locked(Name name) {
   reached("name_left_locked");
   while (is_locked_here(name)) CO_TRY(co_await session_.wait(unlocked_));
-  locked_here_.insert(name);
+  locked_here_.try_emplace(name);
   co_return co_await unlock(name);
 }
 
 Task<Status> NameLocks::unlock_on_disk(Name name) {
   ATSFS_ASSERT(is_locked_here(name));
-  CO_ASSIGN(auto located, co_await index_.locate(name));
+  Held held = std::exchange(locked_here_.at(name), {});
+  Look look = index_.new_look();
+  if (!held.located) {
+    CO_ASSIGN(held.located, co_await index_.locate(look, name));
+  }
+  NameIndex::Located& located = *held.located;
   const NameEntry* locked = located.find(name.hash);
   if (!locked || locked->holder != session_.self()) co_return ok();
-  const auto settled = co_await index_.read_if_named(name, locked->file);
-  CO_ASSIGN(const auto incoming, co_await index_.read_if_named(name, locked->incoming));
-  CO_ASSIGN(const SettledEntry settlement, settlement_of(*locked, settled, incoming));
+  const auto settled = co_await index_.read_if_named(look, name, locked->file);
+  if (!held.incoming) {
+    CO_ASSIGN(held.incoming, co_await index_.read_if_named(look, name, locked->incoming));
+  }
+  CO_ASSIGN(const SettledEntry settlement, settlement_of(*locked, settled, held.incoming));
   if (settlement.outranked) CO_TRY(co_await unlink_outranked(*settlement.outranked));
   co_return co_await located.bucket->update([&](BucketRecord& next) {
     auto entry = std::ranges::find(next.entries, name.hash, &NameEntry::hash);

@@ -6,7 +6,7 @@
 // - Unlocking believes only the inodes, so it finishes or undoes a dead host's half-done change.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "claim/doubts.h"
 #include "map/context.h"
@@ -22,7 +22,11 @@ class NameLocks {
   enum class For { request, background };
 
   // Returns the entry. Every successful lock must be followed by an unlock.
-  Task<Result<NameEntry>> lock(Name name, FileIndex incoming = {}, For purpose = For::request);
+  // `earlier` may be of any age, since the lock's compare-and-write checks it.
+  Task<Result<NameEntry>> lock(Name name, FileIndex incoming = {}, For purpose = For::request,
+                               const Look* earlier = nullptr);
+  // The incoming file has taken the name, so the unlock need not ask its inode.
+  void note_commit(Name name, Named incoming);
   // After a failure it is tried again in the background.
   Task<Status> unlock(Name name);
   // Finishes what a dead host left half done to this name.
@@ -30,7 +34,13 @@ class NameLocks {
   bool is_locked_here(Name name) const { return locked_here_.contains(name); }
 
  private:
-  Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming, For purpose);
+  // What the holder of a lock knows, and nobody else can change.
+  struct Held {
+    std::optional<NameIndex::Located> located;
+    std::optional<Named> incoming;
+  };
+
+  Task<Result<NameEntry>> lock_on_disk(Name name, FileIndex incoming, For purpose, Look look);
   Task<Status> unlock_on_disk(Name name);
   Task<Status> unlock_if_left_locked(Name name);
   void end_lock(Name name, const Status& outcome);
@@ -39,7 +49,7 @@ class NameLocks {
   ImageContext& context_;
   HostSession& session_;
   NameIndex& index_;
-  std::set<Name> locked_here_;
+  std::map<Name, Held> locked_here_;
   Doubts<Name> doubts_;
   Signal unlocked_;
 };

@@ -19,24 +19,28 @@ Task<Status> TreeRules::check_empty(FileId directory) {
   co_return ok();
 }
 
-Task<Result<bool>> TreeRules::is_open_for_names(Name locked) {
+Task<Result<bool>> TreeRules::is_open_for_names(Look& look, Name locked) {
   ATSFS_ASSERT(locks_.is_locked_here(locked));
   const FileId directory = locked.directory;
+  look.expect_file(directory.index);
+  index_.expect_name_of(look, directory);
   if (directory != root_directory && guard("create_waits_for_rmdir")) {
-    CO_ASSIGN(const Incarnation remover, co_await remover_of(directory));
+    CO_ASSIGN(const Incarnation remover, co_await remover_of(look, directory));
     if (remover) co_return false;
   }
-  CO_ASSIGN(InodeRecord inode, co_await read_linked_inode(directory));
+  CO_ASSIGN(InodeRecord inode, co_await read_linked_inode(look, directory));
   if (inode.kind != FileKind::directory) co_return fail(not_a_directory());
   const bool may_be_replaced =
       directory != root_directory && guard("create_resolves_its_directory");
-  if (may_be_replaced) CO_TRY(co_await check_not_replaced(directory, std::move(inode)));
+  if (may_be_replaced) CO_TRY(co_await check_not_replaced(look, directory, std::move(inode)));
   co_return true;
 }
 
-Task<Result<Incarnation>> TreeRules::remover_of(FileId directory) {
+Task<Result<Incarnation>> TreeRules::remover_of(Look& look, FileId directory) {
   Claim<LeaseRecord> lease(session_, context_.geometry().lease(directory.index));
-  CO_TRY(co_await lease.load());
+  look.expect_file(directory.index);
+  CO_TRY(co_await look.load(lease));
+  if (lease->writer && guard("remover_ends_a_look")) look.end();
   CO_TRY(co_await context_.registry.refresh(lease->writer));
   const bool has_ended = context_.registry.has_ended(lease->writer);
   co_return may_be_in_removal(directory, lease.record(), has_ended) ? lease->writer : Incarnation{};
@@ -46,29 +50,31 @@ Task<Status> TreeRules::wait_for_remover(FileId directory, Duration deadline) {
   Backoff backoff(session_, 500us, 50ms);
   for (;;) {
     if (context_.has_passed(deadline)) co_return fail(name_is_contended());
-    CO_ASSIGN(const Incarnation remover, co_await remover_of(directory));
+    Look look = index_.new_look();
+    CO_ASSIGN(const Incarnation remover, co_await remover_of(look, directory));
     if (!remover) co_return ok();
     if (guard("remover_is_needed")) context_.registry.need(remover);
     CO_TRY(co_await backoff.pause());
     // Its remover may keep the lease for as long as it likes, once the name is gone.
-    CO_TRY(co_await read_linked_inode(directory));
+    look.end();
+    CO_TRY(co_await read_linked_inode(look, directory));
   }
 }
 
-Task<Result<InodeRecord>> TreeRules::read_linked_inode(FileId directory) {
-  auto records = co_await read_file(session_, directory);
+Task<Result<InodeRecord>> TreeRules::read_linked_inode(Look& look, FileId directory) {
+  auto records = co_await look.file(directory);
   if (!failed_with(records, Code::stale)) CO_TRY(records);
   if (!records || !records->is_linked()) co_return fail(no_such_name());
   co_return std::move(records->inode);
 }
 
 // A host that died in a rename over `directory` has left it linked, and outranked.
-Task<Status> TreeRules::check_not_replaced(FileId directory, InodeRecord inode) {
+Task<Status> TreeRules::check_not_replaced(Look& look, FileId directory, InodeRecord inode) {
   for (int attempt = 0; attempt < max_name_attempts; ++attempt) {
-    auto named = co_await index_.resolve(index_.name_of(inode.parent, inode.name));
+    auto named = co_await index_.resolve(look, index_.name_of(inode.parent, inode.name));
     if (!failed_with(named, Code::stale)) CO_TRY(named);
     if (named && *named && (*named)->id == directory) co_return ok();
-    CO_ASSIGN(InodeRecord now, co_await read_linked_inode(directory));
+    CO_ASSIGN(InodeRecord now, co_await read_linked_inode(look, directory));
     if (!may_have_been_renamed(inode, now)) {
       reached("create_in_replaced_directory");
       co_return fail(no_such_name());

@@ -17,7 +17,8 @@ class TreeRules {
   // The caller holds the directory's lease.
   Task<Status> check_empty(FileId directory);
   // Of the directory in which the caller has locked this name. False while it may be in removal.
-  Task<Result<bool>> is_open_for_names(Name locked);
+  // `look` has begun since.
+  Task<Result<bool>> is_open_for_names(Look& look, Name locked);
   // The caller holds no lock.
   Task<Status> wait_for_remover(FileId directory, Duration deadline);
   // The caller has locked moving_directories().
@@ -25,9 +26,9 @@ class TreeRules {
   Name moving_directories() const { return index_.name_of(root_directory, ""); }
 
  private:
-  Task<Result<Incarnation>> remover_of(FileId directory);
-  Task<Result<InodeRecord>> read_linked_inode(FileId directory);
-  Task<Status> check_not_replaced(FileId directory, InodeRecord inode);
+  Task<Result<Incarnation>> remover_of(Look& look, FileId directory);
+  Task<Result<InodeRecord>> read_linked_inode(Look& look, FileId directory);
+  Task<Status> check_not_replaced(Look& look, FileId directory, InodeRecord inode);
 
   ImageContext& context_;
   HostSession& session_;

@@ -256,15 +256,24 @@ VolumeCounters Volume::counters() const {
           .open_images = parts.images.open_count()};
 }
 
-Task<Result<Attributes>> Volume::lookup(FileId directory, std::string name) {
-  CO_ASSIGN(Named named, co_await parts_->directories.lookup(directory, std::move(name)));
-  co_return co_await parts_->attributes.describe(named.id, std::move(named.inode));
+Task<Result<Attributes>> Volume::lookup(FileId directory, std::string name, Caller caller,
+                                        const LookAhead* ahead) {
+  return parts_->directories.describe(parts_->directories.look_from(ahead), directory,
+                                      std::move(name), std::move(caller));
 }
 
-Task<Result<Attributes>> Volume::attributes(FileId file) { return parts_->attributes.get(file); }
+Task<Result<Attributes>> Volume::attributes(FileId file, const LookAhead* ahead) {
+  Look look = parts_->directories.look_from(ahead);
+  co_return co_await parts_->attributes.get(look, file);
+}
+
+LookAhead Volume::look_ahead(FileId directory, std::span<const std::string> names) {
+  return parts_->directories.look_ahead(directory, names);
+}
 
 Task<Status> Volume::check_access(FileId file, uint32_t rights, Caller caller) {
-  return atsfs::check_access(parts_->session, file, rights, std::move(caller));
+  Look look = parts_->directories.look_from(nullptr);
+  co_return co_await atsfs::check_access(look, file, rights, std::move(caller));
 }
 
 Task<Result<Attributes>> Volume::change_attributes(FileId file, AttributeChanges changes,
@@ -336,8 +345,9 @@ Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles, LastCh
 }
 
 Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Ownership ownership,
-                                        CommitNote* note) {
-  return parts_->directories.create(directory, std::move(name), FileKind::regular, ownership, note);
+                                        CommitNote* note, const LookAhead* ahead) {
+  return parts_->directories.create(directory, std::move(name), FileKind::regular, ownership, note,
+                                    ahead);
 }
 
 Task<Result<OpenedFile>> Volume::create_unnamed(Ownership ownership) {
@@ -351,8 +361,9 @@ Task<Status> Volume::link(Handle& unnamed, FileId directory, std::string name, R
 
 Task<Result<Attributes>> Volume::make_directory(FileId directory, std::string name,
                                                 Ownership ownership, CommitNote* note) {
-  CO_ASSIGN(OpenedFile made, co_await parts_->directories.create(
-                                 directory, std::move(name), FileKind::directory, ownership, note));
+  CO_ASSIGN(OpenedFile made,
+            co_await parts_->directories.create(directory, std::move(name), FileKind::directory,
+                                                ownership, note, nullptr));
   co_return made.attributes;
 }
 

@@ -4,8 +4,8 @@
 // suspended. To rejoin, stop() it, close its Device, open a new one with the same path identity,
 // and mount again. File ids stay valid across that.
 //
-// Nothing about names or attributes is cached: every answer is current. A call that takes a Caller
-// judges its rights. Before any other, the front end does, by check_access().
+// No answer about names or attributes comes from memory: each is current. A call that takes a
+// Caller judges its rights. Before any other, the front end does, by check_access().
 #pragma once
 
 #include <memory>
@@ -28,6 +28,7 @@ struct CommitNote;
 class FileLocks;
 class Snapshots;
 class GrowthGate;
+struct LookAhead;
 
 struct MountOptions {
   std::string host_name;  // at most 63 bytes
@@ -124,8 +125,10 @@ class Volume {
 
   // A lookup finds a damaged file too, so that it can be deleted. Its size is then 0, and only
   // attributes() says that it is not known.
-  Task<Result<Attributes>> lookup(FileId directory, std::string name);
-  Task<Result<Attributes>> attributes(FileId file);
+  Task<Result<Attributes>> lookup(FileId directory, std::string name, Caller caller = {},
+                                  const LookAhead* ahead = nullptr);
+  Task<Result<Attributes>> attributes(FileId file, const LookAhead* ahead = nullptr);
+  LookAhead look_ahead(FileId directory, std::span<const std::string> names);  // see directories.h
   Task<Status> check_access(FileId file, uint32_t rights, Caller caller);
   Task<Result<Attributes>> change_attributes(FileId file, AttributeChanges changes,
                                              CommitNote* note = nullptr, Caller caller = {});
@@ -149,7 +152,7 @@ class Volume {
                                       std::optional<Refusal> obstacle = std::nullopt);
   // Code::exists if the name is taken. The new handle holds the writer lease, as if it had written.
   Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership,
-                                  CommitNote* note = nullptr);
+                                  CommitNote* note = nullptr, const LookAhead* ahead = nullptr);
   // A file with no name, which is freed at its last close or after a crash unless link() names it.
   Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
   Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,

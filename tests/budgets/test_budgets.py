@@ -21,12 +21,13 @@ BUDGETS = {
     "part of a page": Count(2, 2),  # a read, and a compare-and-write
     "qcow2 table": Count(2, 2),  # likewise, if one sector differs
     "fsync": Count(1, 1),
-    # These three are on the mount, three names deep.
-    "stat": Count(15, 13),
-    "open": Count(19, 15),
-    "create": Count(29, 29),
-    "stat of a file export": Count(3, 2),
-    "open of a file export": Count(10, 7),
+    # These four are on the mount, three names deep.
+    "stat": Count(14, 4),
+    "stat in a listing": Count(19, 4),
+    "open": Count(18, 5),
+    "create": Count(19, 10),
+    "stat of a file export": Count(3, 1),
+    "open of a file export": Count(10, 5),
 }
 
 with_either_cache = pytest.mark.parametrize("cache", ["volatile", "protected"])
@@ -137,6 +138,10 @@ def test_requests_for_names_keep_their_budgets(cast, cache):
         open_and_close(meter, "open", image, os.O_RDWR)
     for number in range(REPEATS):
         open_and_close(meter, "create", image.with_name(str(number)), os.O_RDWR | os.O_CREAT)
+    with os.scandir(image.parent) as listing:
+        for entry in listing:
+            with meter.request("stat in a listing"):
+                entry.stat()
     meter.lab.atsfs("export", image, "--file", exported)
     for _ in range(REPEATS):
         with meter.request("stat of a file export"):

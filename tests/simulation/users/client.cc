@@ -57,11 +57,21 @@ SharedFile Client::adopt(std::unique_ptr<Handle> handle, Moment opened) {
   return file;
 }
 
+// Every other call comes as it does from the kernel, which first asks about the directory.
+Task<std::optional<LookAhead>> Client::walk_to(Place place) {
+  if (++walks_ % 2 != 0) co_return std::nullopt;
+  const LookAhead ahead = volume().look_ahead(place.owner, {&place.name, 1});
+  (void)co_await volume().attributes(place.owner, &ahead);
+  co_return ahead;
+}
+
 Task<Result<SharedFile>> Client::create(Place place) {
   Assignment& assignment = begin(place, {.value = some_new_file});
   Attempt& attempt = referee_.handoffs().begin(Attempt{life_.machine().name, {}, assignment.when});
   const Asking asking = referee_.asking(life_);
-  auto created = co_await volume().create(place.owner, place.name, by_root);
+  const std::optional<LookAhead> ahead = co_await walk_to(place);
+  auto created = co_await volume().create(place.owner, place.name, by_root, nullptr,
+                                          ahead ? &*ahead : nullptr);
   if (created) assignment.value = created->attributes.id.inode_number();
   if (created) attempt.file = created->attributes.id;
   attempt.when.ended = referee_.now();
@@ -157,7 +167,8 @@ void Client::check_attributes(const Attributes& attributes, Moment began) {
 
 Task<Result<Attributes>> Client::lookup(Place place) {
   Moment began = referee_.now();
-  auto found = co_await volume().lookup(place.owner, place.name);
+  const std::optional<LookAhead> ahead = co_await walk_to(place);
+  auto found = co_await volume().lookup(place.owner, place.name, {}, ahead ? &*ahead : nullptr);
   bool missing = failed_with(found, Code::not_found);
   if (accept(missing ? nullptr : error_of(found), missing ? "miss" : "lookup", place)) {
     referee_.names().check_value(place, {began, referee_.now()},

@@ -1,6 +1,7 @@
 // A user of one life's Volume, who shows the referee every request and every answer.
 #pragma once
 
+#include "names/directories.h"
 #include "tests/simulation/users/checked_file.h"
 
 namespace atsfs::sim {
@@ -38,6 +39,7 @@ class Client {
   Task<Status> evict(Life& victim);
 
  private:
+  Task<std::optional<LookAhead>> walk_to(Place place);
   Assignment& begin(const Place& place, Assignment assignment);
   // Records the outcome, and checks what a refusal says about the place.
   Task<Status> assign(Place place, Assignment assignment, Task<Status> request, const char* what);
@@ -48,6 +50,7 @@ class Client {
 
   Referee& referee_;
   Life& life_;
+  uint64_t walks_ = 0;
   std::map<FileId, Releases> releases_;
   std::vector<std::weak_ptr<CheckedFile>> files_;
 };
