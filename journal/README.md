@@ -20,6 +20,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Zeros are damage](zeros-are-damage.md)
 - [A file's name is in its inode](names.md)
 - [Names in one round](quick-names.md)
+- [One view of all hosts, and a cheap `status`](status-pages.md)
 - [Claims in doubt, and writes that are not over](claims-in-doubt.md)
 - [How a reader with no lease keeps up with a writer](reader-lag.md)
 - [Locks across hosts, and data that follows them](locks.md)

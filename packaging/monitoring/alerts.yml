@@ -44,10 +44,28 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "This host recovered another. See: A dead host"}
       - alert: AtsfsVolumeNearlyFull
-        expr: atsfs_volume_used_bytes / atsfs_volume_bytes > 0.95
+        expr: atsfs_volume_used_bytes / atsfs_volume_bytes > 0.9
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Less than 5% is free. See: A full volume"}
+        annotations: {summary: "Less than 10% is free. See: A full volume"}
+      - alert: AtsfsVolumeIsFull
+        expr: atsfs_volume_used_bytes / atsfs_volume_bytes > 0.99
+        labels: {severity: critical}
+        annotations: {summary: "Less than 1% is free. See: A full volume"}
+      - alert: AtsfsVolumeIsFilling
+        expr: predict_linear(atsfs_volume_used_bytes[6h], 3 * 86400) > atsfs_volume_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "At this rate the volume is full within three days. See: A full volume"}
+      - alert: AtsfsGuestsWait
+        expr: atsfs_waiting_images > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Requests of this host's guests wait, and atsfs top names the images. See: A full volume"}
+      - alert: AtsfsDamageWasMet
+        expr: increase(atsfs_damage_met_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A request has failed for damaged metadata. Run atsfs check"}
       - alert: AtsfsFirstWritesWait
         expr: rate(atsfs_pool_waits_total[5m]) > 0.1 * rate(atsfs_first_writes_total[5m])
         for: 10m

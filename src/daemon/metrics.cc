@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/semaphore.h"
+#include "daemon/image_metrics.h"
 #include "daemon/readings.h"
 #include "machine/request_server.h"
 
@@ -76,7 +77,7 @@ MetricFamily path_family(const std::vector<PathState>& paths) {
   return family;
 }
 
-Families snapshot(Daemon& daemon) {
+Families snapshot(Daemon& daemon, ImageMetrics& images) {
   Families families = request_families(daemon.activity());
   families.push_back(path_family(daemon.rejoiner().device().paths()));
   for (const Reading& reading : take_readings(daemon.rejoiner(), daemon.activity())) {
@@ -85,6 +86,10 @@ Families snapshot(Daemon& daemon) {
   families.push_back(
       to_family({"stopped_guests", Reading::Kind::level, double(daemon.stopped_guests().size()),
                  "Processes whose requests fail or wait until they are resumed or ended"}));
+  families.push_back(to_family({"waiting_images", Reading::Kind::level,
+                                double(daemon.activity().long_waits(daemon.loop().now()).size()),
+                                "Images with a request that has waited for 5 s or more"}));
+  std::ranges::move(images.families(), std::back_inserter(families));
   return families;
 }
 
@@ -102,17 +107,20 @@ class Snapshots {
     if (taken_ != too_old) co_return text_;
     co_await loop.sleep(std::max(rested_ - loop.now(), 0ns));
     const Instant began = loop.now();
-    text_ = prometheus::TextSerializer().Serialize(snapshot(daemon_));
+    text_ = prometheus::TextSerializer().Serialize(snapshot(daemon_, images_));
     ++taken_;
     rested_ = loop.now() + std::min(rest_for_each_moment * (loop.now() - began), longest_rest);
     co_return text_;
   }
+
+  Task<> stop() { return images_.stop(); }
 
  private:
   static constexpr int rest_for_each_moment = 9;
   static constexpr Duration longest_rest = 2s;  // the daemon may have been stopped in the middle
 
   Daemon& daemon_;
+  ImageMetrics images_{daemon_};
   Semaphore taking_{daemon_.loop()};
   std::string text_;
   uint64_t taken_ = 0;
@@ -162,7 +170,10 @@ class MetricsService final : public Service {
     co_return ok();
   }
 
-  Task<> stop() override { return server_.stop(); }
+  Task<> stop() override {
+    co_await server_.stop();
+    co_await snapshots_.stop();
+  }
 
  private:
   Status listen(asio::ip::tcp::endpoint endpoint) {

@@ -35,6 +35,7 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity)
       total("checkpoints", counters.checkpoints, "Checkpoints of this host's journal"),
       total("takeovers", counters.takeovers, "Other hosts that this host recovered"),
       total("fences", rejoiner.fences(), "Times that this host was fenced"),
+      total("damage_met", activity.damage_met(), "Requests that failed for damaged metadata"),
       level("fenced", volume->is_fenced(), "1 while this host is fenced and has not rejoined"),
       level("heartbeat_age_seconds", in_seconds(counters.heartbeat_age),
             "Time since this host's last heartbeat"),

@@ -15,7 +15,8 @@ Task<Result<Json>> activity(Daemon* daemon, Json) {
   Json images = Json::array();
   for (const auto& [file, meter] : daemon->activity().meters()) {
     Json image = {{"inode", file.inode_number()},
-                  {"caps", encode_caps(meter.lock()->limiter.caps())}};
+                  {"caps", encode_caps(meter.lock()->limiter.caps())},
+                  {"waited_seconds", meter.lock()->long_wait(daemon->loop().now()) / 1s}};
     for (size_t operation = 0; operation < operation_names.size(); ++operation) {
       const Tally tally = meter.lock()->tallies()[operation];
       image[std::string(operation_names[operation])] = {{"requests", tally.requests},

@@ -227,7 +227,13 @@ class ExportService final : public Service {
 
   Task<Result<Json>> list(Json) {
     Json all = Json::array();
-    for (const auto& [path, served] : exports_) all.push_back(served->describe());
+    for (const auto& [path, served] : exports_) {
+      Json row = served->describe();
+      const auto meter = host_.activity().meter(served->options().file);
+      if (row["problem"] == "")
+        row["problem"] = describe_wait(meter->long_wait(host_.loop().now()));
+      all.push_back(std::move(row));
+    }
     co_return all;
   }
 

@@ -227,6 +227,7 @@ Status Request::reply_errno(int number) const {
 
 void Request::reply_error(const Error& error, std::string_view name) const {
   filesystem.failures.report(error, file(), name);
+  if (error.code == Code::damaged) filesystem.host.activity().note_damage(file(), arrived);
   fuse_reply_err(raw, to_errno(error.code));
 }
 

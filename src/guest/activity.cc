@@ -15,6 +15,10 @@ void Tally::add(uint64_t request_bytes, Duration took, bool succeeded) {
   }
 }
 
+std::string describe_wait(Duration wait) {
+  return wait == 0s ? "" : "a request has waited for " + std::to_string(wait / 1s) + " s";
+}
+
 void LatencyHistogram::add(Duration took) {
   uint64_t steps = std::max(took - 1ns, 0ns) / upper_bound(0);
   ++counts[std::min<size_t>(std::bit_width(steps), bounded_buckets)];
@@ -37,6 +41,37 @@ void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took,
 ByOperation<Tally> Activity::Meter::tallies() const {
   std::scoped_lock lock(mutex_);
   return tallies_;
+}
+
+Duration Activity::Meter::long_wait(Instant now) const {
+  const Duration wait = running_.empty() ? 0s : now - running_.front();
+  return wait >= 5s ? wait : 0s;
+}
+
+std::vector<std::pair<Duration, FileId>> Activity::long_waits(Instant now) const {
+  std::vector<std::pair<Duration, FileId>> waits;
+  for (const auto& [file, meter] : meters_) {
+    if (const Duration wait = meter.lock()->long_wait(now); wait > 0s)
+      waits.emplace_back(wait, file);
+  }
+  std::ranges::sort(waits, std::greater());
+  return waits;
+}
+
+void Activity::note_damage(FileId file, Instant now) {
+  constexpr size_t most_kept = 8;
+  ++damage_met_;
+  damaged_.remove_if([&](const auto& earlier) { return earlier.first == file; });
+  damaged_.emplace_front(file, now);
+  if (damaged_.size() > most_kept) damaged_.pop_back();
+}
+
+std::vector<FileId> Activity::damaged_files(Instant now) const {
+  std::vector<FileId> files;
+  for (const auto& [file, met] : damaged_) {
+    if (now - met < 24h) files.push_back(file);
+  }
+  return files;
 }
 
 Activity::Totals Activity::totals() const {

@@ -3,10 +3,13 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/files.h"
 #include "base/threads.h"
@@ -24,6 +27,8 @@ struct Tally {
 
   void add(uint64_t request_bytes, Duration took, bool succeeded);
 };
+
+std::string describe_wait(Duration wait);  // empty for none
 
 struct LatencyHistogram {
   // From 32 us to 134 s, and one more for the rest.
@@ -51,6 +56,14 @@ class Activity {
                 ThreadId thread = the_core);
     ByOperation<Tally> tallies() const;
 
+    // Around each request that the core serves. Only there can one wait for space or a peer.
+    using Running = std::list<Instant>::iterator;
+    Running begin_request(Instant now) { return running_.insert(running_.end(), now); }
+    void end_request(Running request) { running_.erase(request); }
+    // Of its oldest request. Zero unless that is long enough for an operator to care.
+    Duration long_wait(Instant now) const;
+    void note_damage(Instant now) { activity_.note_damage(file_, now); }
+
     Limiter limiter;
 
    private:
@@ -58,6 +71,7 @@ class Activity {
     FileId file_;
     mutable std::mutex mutex_;
     ByOperation<Tally> tallies_;
+    std::list<Instant> running_;
   };
 
   std::shared_ptr<Meter> meter(FileId file);
@@ -70,8 +84,17 @@ class Activity {
   };
   Totals totals() const;
 
+  std::vector<std::pair<Duration, FileId>> long_waits(Instant now) const;  // the longest first
+
+  // A request has failed for damaged metadata.
+  void note_damage(FileId file, Instant now);
+  std::vector<FileId> damaged_files(Instant now) const;  // a few of the last day, the latest first
+  uint64_t damage_met() const { return damage_met_; }
+
  private:
   std::map<FileId, std::weak_ptr<Meter>> meters_;
+  std::list<std::pair<FileId, Instant>> damaged_;
+  uint64_t damage_met_ = 0;
   struct Share {
     mutable std::mutex mutex;
     Totals totals;

@@ -82,7 +82,10 @@ Task<Status> GuestDisk::serve_on_core(GuestRequest& request, FrontEnd& front_end
   const bool origin_has_a_session = request.origin.value <= queue_.workers().count();
   const ThreadId carrier = origin_has_a_session ? request.origin : the_core;
   if (Handle* handle = front_end.handle()) handle->set_thread(carrier);
+  const Activity::Meter::Running running = queue_.meter().begin_request(started);
   const Status status = co_await front_end.serve(request);
+  queue_.meter().end_request(running);
+  if (failed_with(status, Code::damaged)) queue_.meter().note_damage(core.now());
   count(request, the_core, core.now() - started, status);
   if (status && carrier != the_core) {
     Handle* const handle = front_end.handle();

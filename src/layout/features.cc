@@ -54,6 +54,7 @@ Features Features::released() {
            Feature::initiator_names,
            Feature::settings_note,
            Feature::filled_journals,
+           Feature::status_pages,
            Feature::policies,
        }) {
     all = all | of(feature);

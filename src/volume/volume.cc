@@ -19,6 +19,7 @@
 #include "volume/policies.h"
 #include "volume/replay.h"
 #include "volume/snapshots.h"
+#include "volume/status_board.h"
 #include "volume/sweeper.h"
 
 namespace atsfs {
@@ -80,6 +81,7 @@ struct Volume::Parts {
   Adoption adoption;
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
+  StatusBoard status_board{session, registry};
   Signal never{session.runtime()};
   bool uses_the_settings_note = false;
 
@@ -217,6 +219,8 @@ SpaceUsage Volume::space_usage() const {
   return {geometry.data_blocks() * block_bytes,
           std::min(used, geometry.data_blocks()) * block_bytes, geometry.files};
 }
+
+StatusBoard& Volume::status_board() { return parts_->status_board; }
 
 VolumeCounters Volume::counters() const {
   Parts& parts = *parts_;

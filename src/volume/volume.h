@@ -29,6 +29,7 @@ class FileLocks;
 class Snapshots;
 class GrowthGate;
 struct LookAhead;
+class StatusBoard;
 
 struct MountOptions {
   std::string host_name;  // at most 63 bytes
@@ -122,6 +123,7 @@ class Volume {
   uint64_t volume_id() const;
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;
+  StatusBoard& status_board();
 
   // A lookup finds a damaged file too, so that it can be deleted. Its size is then 0, and only
   // attributes() says that it is not known.

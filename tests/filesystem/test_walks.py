@@ -13,9 +13,12 @@ from mounted import opened
 def test_a_lookup_sees_what_a_peer_did_after_a_stat_of_its_directory(new_lab, without_guard):  # noqa: F811
     here, there = (host.mount for host in new_lab(hosts=2, without_guard=without_guard).hosts)
     seen, expected = [], []
-    with opened(here, os.O_RDONLY) as directory:
+    (there / "image").touch()
+    (here / "other").mkdir()
+    with opened(here, os.O_RDONLY) as directory, opened(here / "other", os.O_RDONLY) as other:
         for size in range(1, 9):
-            os.fstat(directory)
+            os.fstat(other)
+            os.fstat(directory)  # this reads the name that was last looked up there
             (there / "next").write_bytes(bytes(size))
             os.rename(there / "next", there / "image")
             expected.append(((there / "image").stat().st_ino, size))

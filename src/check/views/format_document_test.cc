@@ -13,6 +13,7 @@
 #include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/snapshot_table.h"
+#include "layout/status_page.h"
 #include "layout/superblock.h"
 
 namespace atsfs::check {
@@ -72,9 +73,10 @@ void expect_rows_to_match(const std::vector<Row>& rows, size_t offset, Bytes bas
 
 template <typename R>
 class FormatDocument : public testing::Test {};
-using Kinds = testing::Types<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord,
-                             LeaseRecord, InodeRecord, XattrRecord, BucketRecord, LockRecord,
-                             RootPage, LeafPage, PlaneHeader, WideLeaf, SnapshotTable>;
+using Kinds =
+    testing::Types<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
+                   InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage,
+                   PlaneHeader, WideLeaf, SnapshotTable, StatusPage, FileCount>;
 TYPED_TEST_SUITE(FormatDocument, Kinds);
 
 TYPED_TEST(FormatDocument, GivesEveryFieldItsBytes) {

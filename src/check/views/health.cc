@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "check/views/disk_size.h"
+#include "check/views/file_count.h"
+#include "check/views/peer_health.h"
 #include "layout/journal.h"
 #include "layout/region.h"
 
@@ -12,6 +13,7 @@ namespace {
 using Warnings = std::vector<Warning>;
 
 constexpr uint64_t warning_percent = 90, critical_percent = 99;
+constexpr Duration life_of_a_count = 2h;
 constexpr Duration missed_for = 24h;  // after that, a host that never came back is taken as retired
 
 std::string when_taken_over(Deadlines left) {
@@ -71,9 +73,11 @@ void warn_of_room(const VolumeStatus& status, const Geometry& geometry, Warnings
                    fmt::format("the volume is {}% full", percent),
                    "delete or trim images, or enlarge the LUN and run 'atsfs grow'"});
   }
-  if (100 * status.indexes_in_use / geometry.files >= warning_percent) {
+  const FileCount& count = status.count;
+  const uint64_t indexes_in_use = uint64_t(1) + count.files + count.directories + count.orphans;
+  if (100 * indexes_in_use / geometry.files >= warning_percent) {
     out.push_back({Health::warning, "files_low",
-                   fmt::format("{} of {} files are in use", status.indexes_in_use, geometry.files),
+                   fmt::format("{} of {} files are in use", indexes_in_use, geometry.files),
                    "delete files, or move some to another volume"});
   }
   if (status.hosts.free_slots == 0) {
@@ -119,23 +123,29 @@ Task<Status> warn_of_ruined_journals(const Reader& reader, Warnings& out) {
   co_return ok();
 }
 
-void count_files(const std::vector<FileView>& files, VolumeStatus& status) {
+// Returns the blocks that they hold.
+Task<Result<uint64_t>> count_files(const Reader& reader, std::set<FileIndex> suspects,
+                                   VolumeStatus& status) {
+  CO_ASSIGN(const auto files, co_await survey_files(reader, {.suspects = suspects}));
+  CO_TRY(co_await add_to_count(reader, files, status.count));
+  uint64_t in_files = 0;
   for (const FileView& file : files) {
-    ++status.indexes_in_use;
+    in_files += file.live_blocks + file.map_blocks;
     status.damaged_files += file.is_damaged;
     status.blocks_being_freed += file.discarded_blocks;
-    if (file.path.empty()) {
-      status.blocks_being_freed += file.live_blocks + file.map_blocks;
-    } else {
-      ++(file.kind == FileKind::directory ? status.directories : status.files);
-    }
+    if (file.path.empty()) status.blocks_being_freed += file.live_blocks + file.map_blocks;
   }
+  co_return in_files;
 }
 
-Task<Status> add_disk_size(const Reader& reader, const FileView& file, uint64_t& sum) {
-  if (file.path.empty()) co_return ok();
-  CO_ASSIGN(const uint64_t bytes, co_await disk_size_of(reader, file));
-  sum += bytes;
+// What hosts have met may have been mended since, so it is looked at again.
+Task<Status> go_by_the_count(const Reader& reader, std::set<FileIndex> suspects,
+                             VolumeStatus& status) {
+  suspects.merge(suspects_of(status.hosts.hosts));
+  suspects.insert(status.count.damaged.begin(), status.count.damaged.end());
+  CO_ASSIGN(const auto files, co_await examine_files(reader, suspects));
+  status.damaged_files = std::ranges::count_if(files, &FileView::is_damaged);
+  status.blocks_being_freed = status.hosts.pending_frees;
   co_return ok();
 }
 
@@ -161,19 +171,22 @@ Task<Result<uint64_t>> estimate_zeroed_blocks(const Reader& reader) {
 
 }  // namespace
 
-Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
+Task<Result<VolumeStatus>> survey_status(const Reader& reader, LocalHost local) {
   VolumeStatus status;
-  CO_ASSIGN(const auto files, co_await survey_files(reader));
-  count_files(files, status);
-  const IndexedWork add_disk = [&](uint64_t position) {
-    return add_disk_size(reader, files[position], status.provisioned_bytes);
-  };
-  CO_TRY(co_await for_each_index(reader.runtime(), files.size(), add_disk));
+  CO_ASSIGN(const auto published, co_await read_file_count(reader, life_of_a_count));
+  const bool has_many =
+      published && uint64_t(published->files) + published->directories > few_files;
+  uint64_t in_files = 0;
+  if (!has_many) {
+    CO_ASSIGN(in_files, co_await count_files(reader, local.suspects, status));
+  }
   CO_ASSIGN(status.hosts, co_await survey_hosts(reader));
+  if (has_many) {
+    status.count = *published;
+    CO_TRY(co_await go_by_the_count(reader, local.suspects, status));
+  }
   CO_ASSIGN(status.zeroed_blocks, co_await estimate_zeroed_blocks(reader));
   // Hosts report their use with their next heartbeat, so the files may already show more.
-  uint64_t in_files = 0;
-  for (const FileView& file : files) in_files += file.live_blocks + file.map_blocks;
   status.hosts.used_blocks =
       std::max(status.hosts.used_blocks, std::min(in_files, reader.geometry().data_blocks()));
 
@@ -194,6 +207,7 @@ Task<Result<VolumeStatus>> survey_status(const Reader& reader) {
   for (const HostView& host : status.hosts.hosts) {
     warn_of_host(host, reader, anyone_beats, status.warnings);
   }
+  CO_TRY(co_await warn_of_peers(reader, status.hosts.hosts, local.name, status.warnings));
   warn_of_room(status, reader.geometry(), status.warnings);
   std::ranges::sort(status.warnings, std::greater(), &Warning::level);
   co_return status;

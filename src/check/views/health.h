@@ -20,15 +20,20 @@ struct Warning {
 
 struct VolumeStatus {
   HostSurvey hosts;
-  uint64_t files = 0, directories = 0, damaged_files = 0;
-  uint64_t indexes_in_use = 1;  // the root's too
-  uint64_t provisioned_bytes = 0;
+  FileCount count;  // with no time if it has just been made
+  uint64_t damaged_files = 0;
   uint64_t blocks_being_freed = 0;
   uint64_t zeroed_blocks = 0;  // free, in unowned regions; from a sample on a large volume
   std::vector<Warning> warnings;
 };
 
-Task<Result<VolumeStatus>> survey_status(const Reader& reader);
+// What the daemon on this machine knows better than its page.
+struct LocalHost {
+  std::string name;
+  std::set<FileIndex> suspects;
+};
+
+Task<Result<VolumeStatus>> survey_status(const Reader& reader, LocalHost local = {});
 Health health_of(const std::vector<Warning>& warnings);
 
 }  // namespace atsfs::check

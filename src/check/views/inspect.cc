@@ -7,12 +7,14 @@
 #include "check/reading/maps.h"
 #include "layout/bucket.h"
 #include "layout/locks.h"
+#include "layout/status_page.h"
 
 namespace atsfs::check {
 
 const std::string_view inspect_usage = R"(superblock      it and its copy
 slot HOST       a host's slot
 events HOST     the last takeovers of that slot
+page HOST       its page of status
 journal HOST    its journal, from the tail
 region NUMBER   a region's owner and bitmap
 block NUMBER    the same, for the region that holds a block
@@ -82,6 +84,7 @@ Task<Result<Places>> places_of_host(const Reader& reader, const std::vector<std:
   CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
   CO_ASSIGN(const SlotIndex index, find_slot(registry, words[1]));
   if (words[0] == "slot") co_return run_of(SlotRecord::magic, geometry.slot(index), 1);
+  if (words[0] == "page") co_return run_of(StatusPage::magic, status_page_table + index.value, 1);
   if (words[0] == "events") {
     co_return run_of(EventRecord::magic, geometry.event({index}), events_per_slot);
   }
@@ -185,7 +188,8 @@ Task<Result<Places>> find_places(const Reader& reader, const std::vector<std::st
     co_return Places{{Superblock::magic, superblock_address},
                      {Superblock::magic, superblock_copy_address}};
   }
-  if (is(1, {"slot", "events", "journal"})) co_return co_await places_of_host(reader, words);
+  if (is(1, {"slot", "events", "page", "journal"}))
+    co_return co_await places_of_host(reader, words);
   if (is(1, {"region", "block"})) co_return place_of_region(reader.geometry(), words);
   if (is(1, {"lease", "inode", "xattrs", "root", "bucket", "locks", "snapshots"}) ||
       is(2, {"leaf", "plane"}) || is(3, {"plane"})) {

@@ -8,6 +8,7 @@
 #include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/snapshot_request.h"
+#include "layout/status_page.h"
 #include "layout/superblock.h"
 
 namespace atsfs::check {
@@ -120,6 +121,22 @@ struct Render {
             FIELD(time),        FIELD(took),           FIELD(records_replayed),
             FIELD(victim_name), FIELD(recoverer_name), FIELD(victim_version),
             FIELD(victim_key),  FIELD(victim_beats),   FIELD(end_was_ruined)};
+  }
+  static Json of(const Rate& record) {
+    return {FIELD(per_second), FIELD(kibibytes_per_second), FIELD(mean_microseconds)};
+  }
+  static Json of(const Rates& record) { return {FIELD(read), FIELD(write), FIELD(sync)}; }
+  static Json of(const ImageStatus& record) {
+    return {FIELD(file), FIELD(traffic), FIELD(waited_seconds), FIELD(has_met_damage)};
+  }
+  static Json of(const StatusPage& record) {
+    return {FIELD(host),           FIELD(time),    FIELD(paths_down), FIELD(stopped_guests),
+            FIELD(waiting_images), FIELD(traffic), FIELD(images)};
+  }
+  static Json of(const FileCount& record) {
+    return {
+        FIELD(time),   FIELD(files), FIELD(directories), FIELD(orphans), FIELD(provisioned_bytes),
+        FIELD(damaged)};
   }
   static Json of(const JournalRecord& record) {
     return {FIELD(change), FIELD(file),  FIELD(plane),         FIELD(file_tenure), FIELD(logical),
@@ -240,9 +257,10 @@ struct Render {
 // Calls `action` with an empty record of the kind, if there is such a kind.
 void with_kind(Magic magic, auto action) {
   auto try_each = [&]<typename... R>() { ((magic == R::magic ? action(R{}) : void()), ...); };
-  try_each.template operator()<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord,
-                               LeaseRecord, InodeRecord, XattrRecord, BucketRecord, LockRecord,
-                               RootPage, LeafPage, PlaneHeader, WideLeaf, SnapshotTable>();
+  try_each.template
+  operator()<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
+             InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage, PlaneHeader,
+             WideLeaf, SnapshotTable, StatusPage, FileCount>();
 }
 
 }  // namespace

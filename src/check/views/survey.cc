@@ -6,11 +6,16 @@
 #include "check/reading/catalog.h"
 #include "check/reading/maps.h"
 #include "layout/bucket.h"
+#include "layout/policy.h"
 
 namespace atsfs::check {
 namespace {
 
 constexpr Duration watch_interval = 50ms;
+constexpr const char* domain_xattr = "trusted.atsfs.domain";
+constexpr size_t longest_path = 4096;
+
+using Entries = std::map<FileIndex, CatalogEntry>;
 
 // Long enough for two heartbeats.
 Duration patience(const Superblock& superblock) {
@@ -62,17 +67,66 @@ void drop_superseded_lives(std::vector<HostView>& hosts) {
   });
 }
 
-FileView view_of(FileIndex index, const Catalog& catalog, const Registry& registry) {
-  const CatalogEntry& entry = catalog.at(index);
-  FileView file{.id = catalog.id_of(index), .is_damaged = entry.is_damaged()};
-  if (entry.is_linked() || file.is_damaged) file.path = catalog.path_of(index);
+// By slot. One that is not its live host's is blank.
+Task<Result<std::vector<StatusPage>>> read_pages(const Reader& reader, const Registry& registry) {
+  std::vector<StatusPage> pages(registry.slots.size());
+  if (!reader.superblock().features.has(Feature::status_pages)) co_return pages;
+  CO_ASSIGN(const auto found, co_await reader.table<StatusPage>({status_page_table, pages.size()}));
+  const Duration life_of_rates =
+      4 * beats_between_pages * reader.superblock().deadlines().beat_interval();
+  for (SlotIndex index; index.value < pages.size(); ++index) {
+    const SlotRecord* const slot = registry.slot(index);
+    const Found<StatusPage>& page = found[index.value];
+    const bool is_its_own = slot && slot->state == SlotState::live && page &&
+                            page->record.host == Incarnation{index, slot->number};
+    if (!is_its_own) continue;
+    StatusPage& kept = pages[index.value] = page->record;
+    const WallTime beat_at = std::clamp<WallTime>(slot->beat_at, WallTime(), WallTime::max() - 48h);
+    if (age_of(kept.time, beat_at) <= life_of_rates) continue;
+    kept.traffic = {};
+    for (ImageStatus& image : kept.images) image.traffic = {};
+  }
+  co_return pages;
+}
+
+void add_suspects(const StatusPage& page, std::set<FileIndex>& suspects) {
+  for (const ImageStatus& image : page.images) {
+    if (image.has_met_damage) suspects.insert(image.file.index);
+  }
+}
+
+// Adds those that may exist.
+Task<Status> read_entries(const Reader& reader, FileIndex first, uint32_t count, Entries& into) {
+  const Geometry& geometry = reader.geometry();
+  Bytes table(2 * sector_bytes * count);
+  CO_TRY(co_await read_sectors(reader.device(), geometry.lease(first), table));
+  for (FileIndex index = first; index < first + count; ++index) {
+    const auto pair =
+        std::span(table).subspan(2 * sector_bytes * (index - first), 2 * sector_bytes);
+    CatalogEntry entry{
+        decode<LeaseRecord>(pair.first(sector_bytes), geometry, geometry.lease(index)),
+        decode<InodeRecord>(pair.last(sector_bytes), geometry, geometry.inode(index))};
+    if (entry.may_exist()) into[index] = std::move(entry);
+  }
+  co_return ok();
+}
+
+FileView view_of(FileIndex index, const CatalogEntry& entry, std::string path) {
+  const uint32_t generation = std::max(entry.lease ? entry.lease->record.generation : 0,
+                                       entry.inode ? entry.inode->record.generation : 0);
+  FileView file{.id = {index, generation}, .is_damaged = entry.is_damaged()};
+  if (entry.is_linked() || file.is_damaged) file.path = std::move(path);
   if (const InodeRecord* inode = entry.current_inode()) {
     file.kind = inode->kind;
     file.ownership = inode->ownership;
   }
-  if (!entry.lease) return file;
-  const LeaseRecord& lease = entry.lease->record;
-  file.is_damaged |= lease.damaged;
+  if (index == root_directory.index) file.kind = FileKind::directory;
+  file.is_protected = entry.lease && entry.lease->record.is_protected;
+  file.is_damaged |= entry.lease && entry.lease->record.damaged;
+  return file;
+}
+
+void add_holders(const LeaseRecord& lease, const Registry& registry, FileView& file) {
   if (registry.is_active(lease.writer) && !lease.background) {
     file.writer = registry.name_of(lease.writer);
   }
@@ -84,7 +138,6 @@ FileView view_of(FileIndex index, const Catalog& catalog, const Registry& regist
        registry.slot(lease.successor.slot)->beats < lease.successor_deadline)) {
     file.successor = registry.name_of(lease.successor);
   }
-  return file;
 }
 
 // The journals were read earlier. If the page has since passed to a later tenure or a later file,
@@ -102,49 +155,93 @@ Task<Result<Root>> read_present_root(const Reader& reader, FileId file, bool has
 // By the address of each one's first copy.
 using LostLeaves = std::set<Sector>;
 
-Task<Result<LostLeaves>> find_lost_leaves(const Reader& reader, const Root& root, Records records) {
-  LostLeaves lost;
-  for (uint32_t stretch = 0; stretch < max_stretches; ++stretch) {
-    if (root.page.leaf_groups[stretch] == 0) continue;
-    CO_ASSIGN(const auto leaves, co_await read_leaves(reader, root, stretch, records));
-    for (const Leaf& leaf : leaves) {
+// `head` is a root or a plane's header.
+Task<Status> add_lost_leaves(const Reader& reader, const auto& head, Records records,
+                             LostLeaves& lost) {
+  for (uint32_t stretch = 0; stretch < head.page.leaf_groups.size(); ++stretch) {
+    if (head.page.leaf_groups[stretch] == 0) continue;
+    CO_ASSIGN(const auto leaves, co_await read_leaves(reader, head, stretch, records));
+    for (const auto& leaf : leaves) {
       if (leaf.mirror == Mirror::lost) lost.insert(leaf.address.copies[0]);
     }
-  }
-  co_return lost;
-}
-
-// A leaf also looks lost if its map block has been freed since the journals were read.
-Task<Status> confirm_lost_leaves(const Reader& reader,
-                                 const std::map<FileView*, LostLeaves>& suspects) {
-  Journals journals(reader);
-  CO_TRY(co_await journals.begin());
-  CO_ASSIGN(const Catalog catalog, co_await Catalog::read(reader));
-  for (const auto& [file, before] : suspects) {
-    const CatalogEntry& entry = catalog.at(file->id.index);
-    if (!entry.is_linked() || catalog.id_of(file->id.index) != file->id) continue;
-    Records records = journals.of_file(file->id.index, entry.lease);
-    CO_ASSIGN(const auto root,
-              co_await read_present_root(reader, file->id, entry.has_root(), records));
-    CO_ASSIGN(const LostLeaves now, co_await find_lost_leaves(reader, root, records));
-    for (Sector leaf : now) file->is_damaged |= before.contains(leaf);
   }
   co_return ok();
 }
 
-Task<Status> add_map(const Reader& reader, bool has_root, Records records, FileView& file,
-                     std::map<FileView*, LostLeaves>& suspects) {
+struct WholeMap {
+  LostLeaves lost;  // with the headers and the table
+  uint64_t wide_map_blocks = 0;
+};
+
+Task<Result<WholeMap>> read_whole_map(const Reader& reader, const Root& root, Records records) {
+  WholeMap map;
+  CO_TRY(co_await add_lost_leaves(reader, root, records, map.lost));
+  CO_ASSIGN(const auto headers, co_await read_headers(reader, root, records));
+  for (const Header& header : headers) {
+    if (header.mirror == Mirror::lost) map.lost.insert(header.address.copies[0]);
+    map.wide_map_blocks += header.page.map_block_count();
+    CO_TRY(co_await add_lost_leaves(reader, header, records, map.lost));
+  }
+  if (!root.page.has_table) co_return map;
+  CO_ASSIGN(const auto table, co_await read_snapshot_table(reader, root));
+  if (table.mirror == Mirror::lost) map.lost.insert(table.address.copies[0]);
+  co_return map;
+}
+
+// A leaf also looks lost if its map block has been freed since the journals were read.
+Task<Status> confirm_lost_leaves(const Reader& reader,
+                                 const std::map<FileView*, LostLeaves>& doubtful) {
+  Journals journals(reader);
+  CO_TRY(co_await journals.begin());
+  for (const auto& [file, before] : doubtful) {
+    Entries entries;
+    CO_TRY(co_await read_entries(reader, file->id.index, 1, entries));
+    const CatalogEntry& entry = entries[file->id.index];
+    if (!entry.is_linked() || entry.lease->record.generation != file->id.generation) continue;
+    Records records = journals.of_file(file->id.index, entry.lease);
+    CO_ASSIGN(const auto root,
+              co_await read_present_root(reader, file->id, entry.has_root(), records));
+    CO_ASSIGN(const WholeMap now, co_await read_whole_map(reader, root, records));
+    for (Sector leaf : now.lost) file->is_damaged |= before.contains(leaf);
+  }
+  co_return ok();
+}
+
+Task<Status> add_map(const Reader& reader, bool has_root, Records records, bool is_suspect,
+                     FileView& file, std::map<FileView*, LostLeaves>& doubtful) {
   if (file.kind == FileKind::directory) co_return ok();
   CO_ASSIGN(const auto root, co_await read_present_root(reader, file.id, has_root, records));
-  CO_ASSIGN(const LostLeaves lost, co_await find_lost_leaves(reader, root, records));
-  if (!lost.empty()) suspects[&file] = lost;
   file.is_damaged |= root.mirror == Mirror::lost;
   file.size = root.page.size;
   if (root.page.entries[0].is_live()) file.first_block = root.page.entries[0].block();
   file.live_blocks = root.page.live_blocks;
   file.discarded_blocks = root.page.discarded_blocks;
-  file.map_blocks = root.page.map_block_count();
+  file.map_blocks = root.page.map_block_count() + root.page.index_block_count();
+  if (root.page.has_table) {
+    CO_ASSIGN(const auto table, co_await read_snapshot_table(reader, root));
+    is_suspect |= table.mirror == Mirror::lost;
+    file.snapshots = table.page.snapshots;
+    std::erase_if(file.snapshots, [](auto& row) { return row.state == SnapshotState::closing; });
+  }
+  if (!is_suspect) co_return ok();
+  CO_ASSIGN(const WholeMap map, co_await read_whole_map(reader, root, records));
+  file.map_blocks += map.wide_map_blocks;
+  if (!map.lost.empty()) doubtful[&file] = map.lost;
   co_return ok();
+}
+
+// `journals` were read before `entries`.
+Task<Status> add_maps(const Reader& reader, const Journals& journals, const Entries& entries,
+                      const std::set<FileIndex>& suspects, std::vector<FileView>& files) {
+  std::map<FileView*, LostLeaves> doubtful;
+  IndexedWork work = [&](uint64_t position) {
+    const FileIndex index = files[position].id.index;
+    const CatalogEntry& entry = entries.at(index);
+    return add_map(reader, entry.has_root(), journals.of_file(index, entry.lease),
+                   suspects.contains(index), files[position], doubtful);
+  };
+  CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
+  co_return doubtful.empty() ? ok() : co_await confirm_lost_leaves(reader, doubtful);
 }
 
 // Its attributes, and its bucket or its locks. `overflowed` gains a directory that has names in the
@@ -152,9 +249,9 @@ Task<Status> add_map(const Reader& reader, bool has_root, Records records, FileV
 Task<Status> add_own_records(const Reader& reader, FileView& file,
                              std::vector<FileView*>& overflowed) {
   if (file.path.empty() || file.is_damaged) co_return ok();
-  const Extent attributes{reader.geometry().xattrs(file.id.index), xattr_sectors_per_file};
-  CO_ASSIGN(const auto xattrs, co_await reader.table<XattrRecord>(attributes));
-  for (const Found<XattrRecord>& found : xattrs) file.is_damaged |= !found;
+  CO_ASSIGN(Xattrs xattrs, co_await read_xattrs(reader, file.id, &file.is_damaged));
+  file.caps = decode_caps(xattrs[caps_xattr]);
+  file.domain = xattrs[domain_xattr];
   // A lock record passes for an empty bucket.
   const Extent sector{reader.geometry().directory(file.id.index), 1};
   CO_ASSIGN(const auto found, co_await reader.table<BucketRecord>(sector));
@@ -187,14 +284,12 @@ Task<Status> add_small_records(const Reader& reader, std::vector<FileView>& file
   co_return ok();
 }
 
-Task<Status> add_caps(const Reader& reader, FileView& file) {
-  const Extent sector{xattr_address(reader.geometry(), file.id.index, caps_xattr), 1};
-  CO_ASSIGN(const auto found, co_await reader.table<XattrRecord>(sector));
-  if (!found[0] || found[0]->record.generation != file.id.generation) co_return ok();
-  for (const Xattr& xattr : found[0]->record.xattrs) {
-    if (xattr.name == caps_xattr) file.caps = decode_caps(xattr.value);
-  }
-  co_return ok();
+bool is_within(const FileView& file, const std::string& scope) {
+  return scope == "/" || file.path == scope || file.path.starts_with(scope + "/");
+}
+
+bool is_the_sound_root(const FileView& file) {
+  return file.id.index == root_directory.index && !file.is_damaged;
 }
 
 }  // namespace
@@ -216,6 +311,8 @@ Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
     forget_those_that_beat(silent, first, registry);
   }
 
+  CO_ASSIGN(const auto pages, co_await read_pages(reader, registry));
+  CO_ASSIGN(const Xattrs of_the_root, co_await read_xattrs(reader, root_directory));
   HostSurvey survey;
   for (SlotIndex index; index.value < registry.slots.size(); ++index) {
     const SlotRecord* slot = registry.slot(index);
@@ -234,6 +331,8 @@ Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
     }
     HostView& host = survey.hosts.emplace_back(
         view_of(index, registry, silent.contains(index), runtime.wall_time(), limit));
+    host.page = pages[index.value];
+    host.is_drained = of_the_root.contains(drained_xattr + slot->name);
     if (!host.is_silent) continue;
     auto left_of = [&](Duration whole) { return whole - std::min(whole, *host.heartbeat_age); };
     host.time_left = {left_of(reader.superblock().grace()),
@@ -245,37 +344,91 @@ Task<Result<HostSurvey>> survey_hosts(const Reader& reader) {
   co_return survey;
 }
 
-Task<Result<std::vector<FileView>>> survey_files(const Reader& reader) {
+Task<Result<std::vector<FileView>>> survey_files(const Reader& reader, FileQuery query) {
   Journals journals(reader);
   CO_TRY(co_await journals.begin());
   CO_ASSIGN(const Catalog catalog, co_await Catalog::read(reader));
   CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
-  std::vector<FileView> files{{.id = root_directory,
-                               .path = "/",
-                               .kind = FileKind::directory,
-                               .is_damaged = catalog.at(root_directory.index).is_damaged()}};
+  CO_ASSIGN(const auto pages, co_await read_pages(reader, registry));
+  for (const StatusPage& page : pages) add_suspects(page, query.suspects);
+  std::vector<FileView> files;
   for (const auto& [index, entry] : catalog.files()) {
-    if (index != root_directory.index && entry.may_exist()) {
-      files.push_back(view_of(index, catalog, registry));
-    }
+    if (!entry.may_exist()) continue;
+    FileView file = view_of(index, entry, catalog.path_of(index));
+    if (entry.lease) add_holders(entry.lease->record, registry, file);
+    if (is_within(file, query.scope)) files.push_back(std::move(file));
   }
-  std::map<FileView*, LostLeaves> suspects;
-  IndexedWork work = [&](uint64_t position) {
-    const FileIndex index = files[position].id.index;
-    return add_map(reader, catalog.at(index).has_root(),
-                   journals.of_file(index, catalog.at(index).lease), files[position], suspects);
-  };
-  CO_TRY(co_await for_each_index(reader.runtime(), files.size(), work));
-  if (!suspects.empty()) CO_TRY(co_await confirm_lost_leaves(reader, suspects));
-  CO_TRY(co_await add_small_records(reader, files));
-  if (!files.front().is_damaged) files.erase(files.begin());
+  CO_TRY(co_await add_maps(reader, journals, catalog.files(), query.suspects, files));
+  if (query.reads_small_records) CO_TRY(co_await add_small_records(reader, files));
+  std::erase_if(files, is_the_sound_root);
   std::ranges::sort(files, {}, &FileView::path);
   co_return files;
 }
 
-Task<Status> survey_caps(const Reader& reader, std::vector<FileView>& files) {
-  IndexedWork work = [&](uint64_t position) { return add_caps(reader, files[position]); };
-  co_return co_await for_each_index(reader.runtime(), files.size(), work);
+Task<Result<std::vector<FileView>>> examine_files(const Reader& reader,
+                                                  std::set<FileIndex> indexes) {
+  std::vector<FileView> files;
+  if (indexes.empty()) co_return files;
+  Journals journals(reader);
+  CO_TRY(co_await journals.begin());
+  Entries entries;
+  for (const FileIndex index : indexes) {
+    if (index.value < reader.geometry().files)
+      CO_TRY(co_await read_entries(reader, index, 1, entries));
+  }
+  CO_ASSIGN(const Registry registry, co_await Registry::read(reader));
+  for (const auto& [index, entry] : entries) {
+    CO_ASSIGN(std::string path, co_await path_of(reader, index));
+    files.push_back(view_of(index, entry, std::move(path)));
+    if (entry.lease) add_holders(entry.lease->record, registry, files.back());
+  }
+  CO_TRY(co_await add_maps(reader, journals, entries, indexes, files));
+  CO_TRY(co_await add_small_records(reader, files));
+  co_return files;
+}
+
+Task<Result<std::vector<FileView>>> survey_part(const Reader& reader, FileIndex first,
+                                                uint32_t count) {
+  Entries entries;
+  CO_TRY(co_await read_entries(reader, first,
+                               std::min(count, reader.geometry().files - first.value), entries));
+  std::vector<FileView> files;
+  for (const auto& [index, entry] : entries)
+    files.push_back(view_of(index, entry, "/" + (entry.inode ? entry.inode->record.name : "")));
+  const Journals unread(reader);
+  CO_TRY(co_await add_maps(reader, unread, entries, {}, files));
+  co_return files;
+}
+
+Task<Result<Xattrs>> read_xattrs(const Reader& reader, FileId file, bool* is_damaged) {
+  const Extent sectors{reader.geometry().xattrs(file.index), xattr_sectors_per_file};
+  CO_ASSIGN(const auto records, co_await reader.table<XattrRecord>(sectors));
+  Xattrs xattrs;
+  for (const Found<XattrRecord>& found : records) {
+    if (!found && is_damaged) *is_damaged = true;
+    if (!found || found->record.generation != file.generation) continue;
+    for (const Xattr& xattr : found->record.xattrs) xattrs[xattr.name] = xattr.value;
+  }
+  co_return xattrs;
+}
+
+Task<Result<std::string>> path_of(const Reader& reader, FileIndex index) {
+  std::string path;
+  for (FileIndex step = index; step != root_directory.index;) {
+    CO_ASSIGN(const auto found,
+              co_await reader.table<InodeRecord>({reader.geometry().inode(step), 1}));
+    if (!found[0] || !found[0]->record.linked || path.size() > longest_path)
+      co_return fmt::format("file {}", index);
+    path.insert(0, "/" + found[0]->record.name);
+    step = found[0]->record.parent.index;
+  }
+  co_return path.empty() ? "/" : path;
+}
+
+std::set<FileIndex> suspects_of(const std::vector<HostView>& hosts) {
+  std::set<FileIndex> suspects;
+  for (const HostView& host : hosts) add_suspects(host.page, suspects);
+  return suspects;
 }
 
 Task<Result<std::vector<EventRecord>>> survey_events(const Reader& reader) {

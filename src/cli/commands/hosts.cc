@@ -53,6 +53,7 @@ OrderedJson hosts_json(const std::vector<check::HostView>& hosts) {
                     {"incarnation", host.incarnation.number},
                     {"state", state_of_slot(host.slot)},
                     {"silent", host.is_silent},
+                    {"drained", host.is_drained},
                     {"heartbeat_age_seconds",
                      host.heartbeat_age ? OrderedJson(in_seconds(*host.heartbeat_age)) : nullptr},
                     {"grace_left_seconds", time_left(host, &Deadlines::grace)},
@@ -73,7 +74,9 @@ void print_hosts(const std::vector<check::HostView>& hosts) {
   Table table{{"HOST", "STATE", "HEARTBEAT", "HOLDS", "TO FREE", "SLOT", "VERSION", "JOINED"}};
   for (const check::HostView& host : hosts) {
     table.push_back(
-        {host.slot.name, state_of(host) + (host.recoverer.empty() ? "" : " by " + host.recoverer),
+        {host.slot.name,
+         state_of(host) + (host.recoverer.empty() ? "" : " by " + host.recoverer) +
+             (host.is_drained ? ", drained" : ""),
          host.heartbeat_age ? fmt::format("{:.1f} s ago", in_seconds(*host.heartbeat_age)) : "",
          format_blocks(bulletin_of(host).held_blocks),
          format_blocks(bulletin_of(host).pending_frees),

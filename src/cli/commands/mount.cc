@@ -19,6 +19,7 @@
 #include "cli/version.h"
 #include "daemon/daemon.h"
 #include "daemon/metrics.h"
+#include "daemon/status_service.h"
 #include "export/export_service.h"
 #include "fuse/fuse_service.h"
 #include "machine/host_lock.h"
@@ -191,6 +192,7 @@ Status serve(const Options& options, DaemonOptions daemon_options, fuse::KeptMou
   serving = &daemon;
   add_settings_command(daemon, options.on_command_line, daemon_options.device);
   daemon.add_service(vhost::make_export_service(daemon, exported_files));
+  daemon.add_service(make_status_service(daemon));
   if (options.metrics != "off") daemon.add_service(make_metrics_service(daemon, options.metrics));
   daemon.add_service(fuse::make_fuse_service(
       daemon, mount, exported_files,

@@ -5,6 +5,7 @@
 
 #include "check/views/health.h"
 #include "cli/commands/host_list.h"
+#include "cli/file_report.h"
 #include "device/kernel/resize.h"
 
 namespace atsfs::cli {
@@ -126,6 +127,8 @@ bool takeovers_reset_the_lun(const check::Reader& reader) {
          (superblock.drains_on == 0 || superblock.drains_on != reader.device().info().fingerprint);
 }
 
+bool is_earlier(const FileCount& count) { return count.time != WallTime{}; }
+
 OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, const Target& target) {
   const Geometry& geometry = reader.geometry();
   const Superblock& superblock = reader.superblock();
@@ -145,12 +148,14 @@ OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, con
       {"total_bytes", geometry.data_blocks() * block_bytes},
       {"used_bytes", status.hosts.used_blocks * block_bytes},
       {"free_bytes", (geometry.data_blocks() - status.hosts.used_blocks) * block_bytes},
-      {"provisioned_bytes", status.provisioned_bytes},
+      {"provisioned_bytes", status.count.provisioned_bytes},
       {"held_bytes", status.hosts.held_blocks * block_bytes},
       {"zeroed_ahead_bytes", status.zeroed_blocks * block_bytes},
       {"being_freed_bytes", status.blocks_being_freed * block_bytes}};
-  json["files"] = status.files;
-  json["directories"] = status.directories;
+  json["files"] = status.count.files;
+  json["directories"] = status.count.directories;
+  json["counted_at"] =
+      text_or_null(is_earlier(status.count) ? check::format_time(status.count.time) : "");
   json["hosts"] = hosts_json(status.hosts.hosts);
   json["daemon"] = target.daemon ? OrderedJson(*target.daemon) : OrderedJson();
   return json;
@@ -173,7 +178,7 @@ void print_host_summary(std::vector<check::HostView> hosts) {
 
   const bool lists_all = hosts.size() <= max_hosts_listed;
   std::erase_if(hosts, [&](const check::HostView& host) {
-    return host.slot.is_reusable() || (!lists_all && state_of(host) == "live");
+    return host.slot.is_reusable() || (!lists_all && state_of(host) == "live" && !host.is_drained);
   });
   if (hosts.empty()) return;
   say("\n");
@@ -226,20 +231,23 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
   say("format:  {}, with features: {}{}\n", superblock.format, to_string(superblock.features),
       off ? fmt::format("; 'atsfs upgrade' would add {}", to_string(off)) : "");
   say("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used), format_blocks(total),
-      100 * used / total, format_size(status.provisioned_bytes));
+      100 * used / total, format_size(status.count.provisioned_bytes));
   say("         {} free, of which hosts hold {}; {} waiting to be freed\n",
       format_blocks(total - used), format_blocks(status.hosts.held_blocks),
       format_blocks(status.blocks_being_freed));
   print_reserve(status, target);
-  say("files:   {}, and {}\n", status.files,
-      counted(status.directories, "directory", "directories"));
+  say("files:   {}, and {}{}\n", status.count.files,
+      counted(status.count.directories, "directory", "directories"),
+      is_earlier(status.count) ? ", as counted at " + local_time(status.count.time) : "");
   if (target.daemon) print_paths(target.daemon->value("paths", Json::array()));
   if (target.daemon) print_sessions(target.daemon->value("counters", Json::object()));
   print_host_summary(status.hosts.hosts);
 }
 
 Task<Result<int>> show(const Options& options, const Target& target, const check::Reader& reader) {
-  CO_ASSIGN(VolumeStatus status, co_await check::survey_status(reader));
+  const check::LocalHost local{target.daemon ? target.daemon->value("host", "") : "",
+                               damage_met_by(target)};
+  CO_ASSIGN(VolumeStatus status, co_await check::survey_status(reader, local));
   warn_of_daemon(target, status.warnings);
   warn_of_old_size(target, reader, status.warnings);
   warn_of_no_tickets(reader, status.warnings);

@@ -5,9 +5,10 @@
 #include <map>
 #include <thread>
 
-#include "cli/report.h"
+#include "cli/fleet_rates.h"
 #include "device/open.h"
 #include "guest/activity.h"
+#include "layout/status_page.h"
 #include "machine/control.h"
 #include "machine/mount_table.h"
 
@@ -18,7 +19,7 @@ struct Options {
   std::string mountpoint;
   Duration interval = 1s;
   uint64_t count = 0, rows = 20;
-  bool json = false;
+  bool json = false, all = false;
 };
 
 // The daemon knows images by inode number only.
@@ -71,7 +72,7 @@ Json rates(const Json& before, const Json& after, double seconds) {
           {"mean_latency_seconds", rise("nanoseconds") / 1e9 / std::max(rise("requests"), 1.0)}};
 }
 
-// Of the images that were in use, the busiest first.
+// Of the images that were in use, those that wait first, and then the busiest.
 std::vector<Json> compare(Sample& before, const Sample& after, Names& names) {
   double seconds = in_seconds(after.time - before.time);
   std::vector<Json> rows;
@@ -83,14 +84,16 @@ std::vector<Json> compare(Sample& before, const Sample& after, Names& names) {
       row[operation] = rates(before.images[inode][operation], image.at(operation), seconds);
       requests += row[operation].value("per_second", 0.0);
     }
-    if (requests == 0) continue;
+    row["waited_seconds"] = image.value("waited_seconds", 0);
+    if (requests == 0 && row["waited_seconds"] == 0) continue;
     row["image"] = names.of(inode);
     row["limit"] = caps_to_json(decode_caps(image.value("caps", "")));
     row["requests_per_second"] = requests;
     rows.push_back(std::move(row));
   }
-  std::ranges::sort(rows, std::greater(),
-                    [](const Json& row) { return row.value("requests_per_second", 0.0); });
+  std::ranges::sort(rows, std::greater(), [](const Json& row) {
+    return std::pair(row.value("waited_seconds", 0), row.value("requests_per_second", 0.0));
+  });
   return rows;
 }
 
@@ -107,22 +110,65 @@ Caps caps_from_json(const Json& limit) {
   return {number(limit.at("iops")), number(limit.at("bytes_per_second"))};
 }
 
-void print_table(const Options& options, size_t open_images, const std::vector<Json>& rows) {
-  if (isatty(STDOUT_FILENO) && options.count != 1) say("\033[H\033[2J");
-  say("{}: {} open on this host, {} in use. Latencies are means.\n\n", options.mountpoint,
-      open_images, rows.size());
-  say("{:>9}{:>13}{:>9}{:>9}{:>13}{:>9}{:>9}{:>9}  IMAGE\n", "READS/S", "READ", "LATENCY",
-      "WRITES/S", "WRITTEN", "LATENCY", "SYNCS/S", "LATENCY");
-  for (const Json& row : std::span(rows).first(std::min<size_t>(rows.size(), options.rows))) {
-    say("{}{}{}  {}\n", cells(row["read"], true), cells(row["write"], true),
-        cells(row["sync"], false),
-        row.value("image", "") + note_of_caps(caps_from_json(row["limit"])));
+std::string note_of_wait(const Json& row) {
+  const std::string wait = describe_wait(row.value("waited_seconds", 0) * 1s);
+  return wait.empty() ? "" : fmt::format("  ({})", wait);
+}
+
+void print_rows(std::string_view heading, const std::vector<Json>& rows, uint64_t most,
+                auto subject_of) {
+  say("\n{:>9}{:>13}{:>9}{:>9}{:>13}{:>9}{:>9}{:>9}  {}\n", "READS/S", "READ", "LATENCY",
+      "WRITES/S", "WRITTEN", "LATENCY", "SYNCS/S", "LATENCY", heading);
+  for (const Json& row : std::span(rows).first(std::min<size_t>(rows.size(), most))) {
+    say("{}{}{}  {}{}\n", cells(row["read"], true), cells(row["write"], true),
+        cells(row["sync"], false), printable(subject_of(row)), note_of_wait(row));
   }
 }
 
+void clear_screen(const Options& options) {
+  if (isatty(STDOUT_FILENO) && options.count != 1) say("\033[H\033[2J");
+}
+
+void print_table(const Options& options, size_t open_images, const std::vector<Json>& rows) {
+  clear_screen(options);
+  say("{}: {} open on this host, {} in use. Latencies are means.\n", options.mountpoint,
+      open_images, rows.size());
+  print_rows("IMAGE", rows, options.rows, [](const Json& row) {
+    return row.value("image", "") + note_of_caps(caps_from_json(row["limit"]));
+  });
+}
+
+void print_tables(const Options& options, const Json& rates) {
+  clear_screen(options);
+  say("{}: {}, and up to {} images of each. Latencies are means.\n", options.mountpoint,
+      counted(rates["hosts"].size(), "host", "hosts"), images_on_a_page);
+  print_rows("HOST", rates["hosts"], divide_up(options.rows, 2),
+             [](const Json& row) { return row.value("host", ""); });
+  print_rows("IMAGE", rates["images"], options.rows, [](const Json& row) {
+    return fmt::format("{} on {}", row.value("image", ""), row.value("host", ""));
+  });
+}
+
+Task<Result<int>> watch_all(const Options& options, const check::Reader& reader) {
+  FleetRates fleet(reader);
+  for (uint64_t round = 0; options.count == 0 || round < options.count; ++round) {
+    if (round > 0) co_await reader.runtime().sleep(options.interval);
+    CO_ASSIGN(const Json rates, co_await fleet.read(options.rows));
+    if (options.json) {
+      say("{}", to_line(rates));
+    } else {
+      print_tables(options, rates);
+    }
+    if (std::fflush(stdout) != 0) break;
+  }
+  co_return 0;
+}
+
 Result<int> run(const Options& options) {
+  if (options.all) return report_on(options.mountpoint, std::bind_front(watch_all, options));
   if (is_device_url(options.mountpoint)) {
-    return fail(Code::invalid, "only a host knows its rates; give its mountpoint, not a URL");
+    return fail(Code::invalid,
+                "only a host knows its rates; give its mountpoint, not a URL, or add --all");
   }
   ASSIGN(MountEntry mount, find_mount(options.mountpoint));
   Names names(mount.mountpoint);
@@ -148,12 +194,14 @@ Action define(CLI::App& app) {
   add_duration_option(app, "--interval", options->interval, "Time between reports (1s)");
   app.add_option("--count", options->count, "Stop after this many reports");
   app.add_option("--rows", options->rows, "How many images the table shows (20)");
+  app.add_flag("--all", options->all, "Show all hosts, by what they have published. A URL will do");
   app.add_flag("--json", options->json, "One line of JSON for each report");
-  add_examples(app, {"atsfs top /srv/vms", "atsfs top /srv/vms --count 1 --json"});
+  add_examples(app, {"atsfs top /srv/vms", "atsfs top /srv/vms --all",
+                     "atsfs top /srv/vms --count 1 --json"});
   return [options] { return run(*options); };
 }
 
-const Command command("top", "Show this host's busiest images, live", define);
+const Command command("top", "Show the busiest images of this host or of all, live", define);
 
 }  // namespace
 }  // namespace atsfs::cli

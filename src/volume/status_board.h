@@ -1,0 +1,26 @@
+// Writes the records of layout/status_page.h.
+#pragma once
+
+#include "cluster/registry.h"
+#include "layout/status_page.h"
+
+namespace atsfs {
+
+class StatusBoard {
+ public:
+  StatusBoard(HostSession& session, Registry& registry) : session_(session), registry_(registry) {}
+
+  bool is_on() const { return session_.has(Feature::status_pages); }
+  bool is_to_count_files() const { return is_on() && registry_.is_janitor(); }
+
+  // Only while it is on, and one of each at a time. It fills in the host and the time.
+  Task<Status> publish(StatusPage page);
+  Task<Status> publish(FileCount count);
+
+ private:
+  HostSession& session_;
+  Registry& registry_;
+  std::optional<Claim<StatusPage>> page_;
+};
+
+}  // namespace atsfs
