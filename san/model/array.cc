@@ -201,6 +201,17 @@ void Array::peek(Sector first, std::span<uint8_t> into) const {
   ATSFS_ASSERT(engine_->medium.store().read(first.value, into));
 }
 
+Status Array::spoil(SectorRange range) {
+  std::lock_guard lock(engine_->lock);
+  const uint64_t sectors = engine_->options.bytes / sector_bytes;
+  if (range.first >= sectors || range.count > sectors - range.first) {
+    return fail(Code::invalid, "the LUN has only {} sectors", sectors);
+  }
+  return engine_->medium.spoil(range, engine_->runtime);
+}
+
+bool Array::is_spoilt(SectorRange range) const { return engine_->medium.is_bad(range); }
+
 void Array::poke(Sector first, std::span<const uint8_t> bytes) {
   std::lock_guard lock(engine_->lock);
   ATSFS_ASSERT(bytes.size() % sector_bytes == 0);

@@ -84,6 +84,9 @@ class Array {
   void power_cut(PowerCut cut = {});
   // Loses all that is only in the cache. Sessions go on, and nobody is told.
   void drop_cache();
+  // Each 4 KiB under `range` is lost, and cannot be read or compared until one write covers it.
+  Status spoil(SectorRange range);
+  bool is_spoilt(SectorRange range) const;  // any of it
   SessionId newest_session() const;
   void reconfigure(Configuration next);
   Status grow(uint64_t bytes);

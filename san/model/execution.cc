@@ -100,7 +100,7 @@ void Engine::read(Job& job) {
   Medium::RangeLock held(medium, range, true);
   if (!refused_by_medium(job, false)) {
     job.reply.data.resize(range.count * sector_bytes);
-    if (!medium.store().read(range.first, job.reply.data)) {
+    if (medium.is_bad(range) || !medium.store().read(range.first, job.reply.data)) {
       job.reply = refusal(sense::unrecovered_read_error);
     }
     if (job.decoded.force_unit_access) medium.flush(range);
@@ -166,7 +166,7 @@ void Engine::compare_and_write(Job& job) {
   if (refused_by_medium(job, true) || range.count == 0) return record(EventKind::executed, job);
   SectorBytes current;
   std::span data(job.request.data);
-  if (!medium.store().read(range.first, current)) {
+  if (medium.is_bad(range) || !medium.store().read(range.first, current)) {
     job.reply = refusal(sense::unrecovered_read_error);
   } else if (auto differing = std::ranges::mismatch(current, data).in1;
              differing != current.end() &&

@@ -8,6 +8,11 @@
 #include "base/assert.h"
 
 namespace atsfs::san {
+namespace {
+
+constexpr uint64_t physical = physical_sector_bytes / sector_bytes;
+
+}  // namespace
 
 Medium::RangeLock::RangeLock(Medium& medium, SectorRange range, bool shared)
     : medium_(medium),
@@ -71,12 +76,42 @@ Status Medium::for_each_piece(SectorRange range, Action action) {
   return ok();
 }
 
+Status Medium::spoil(SectorRange range, Runtime& runtime) {
+  for (uint64_t first = round_down(range.first, physical); first < range.end(); first += physical) {
+    RangeLock held(*this, {first, physical}, false);
+    TRY(write(first, noise_for({first, physical}, runtime), Write::durable));
+    std::lock_guard lock(bad_mutex_);
+    bad_.insert(first);
+    has_had_bad_sectors_ = true;
+  }
+  return ok();
+}
+
+bool Medium::is_bad(SectorRange range) const {
+  if (!has_had_bad_sectors_ || range.count == 0) return false;
+  std::lock_guard lock(bad_mutex_);
+  return bad_.lower_bound(round_down(range.first, physical)) != bad_.lower_bound(range.end());
+}
+
+Status Medium::heal(SectorRange range) {
+  if (!is_bad(range)) return ok();
+  if ((range.first % physical != 0 && is_bad({range.first, 1})) ||
+      (range.end() % physical != 0 && is_bad({range.end() - 1, 1}))) {
+    return fail(Code::io, "a write covers only part of a bad sector");
+  }
+  std::lock_guard lock(bad_mutex_);
+  bad_.erase(bad_.lower_bound(range.first), bad_.lower_bound(range.end()));
+  return ok();
+}
+
 Status Medium::write(uint64_t first, std::span<const uint8_t> from, Write kind) {
+  TRY(heal({first, from.size() / sector_bytes}));
   return change({first, from.size() / sector_bytes}, kind,
                 [&] { return store_->write(first, from); });
 }
 
 Status Medium::zero(SectorRange range) {
+  TRY(heal(range));
   for (SectorRange written : store_->written_ranges(range)) {
     TRY(for_each_piece(written, [&](SectorRange piece) {
       return change(piece, Write::atomic, [&] { return store_->erase(piece); });
@@ -149,7 +184,6 @@ void Medium::lose_power(const PowerCut& cut, Runtime& runtime) {
 }
 
 std::vector<SectorRange> choose_ruins(std::span<const SectorRange> writes, Runtime& runtime) {
-  constexpr uint64_t physical = physical_sector_bytes / sector_bytes;
   std::vector<SectorRange> ruins;
   for (SectorRange write : writes) {
     for (uint64_t first = round_down(write.first, physical); first < write.end();

@@ -9,9 +9,11 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 
 #include "san/model/store.h"
@@ -53,6 +55,10 @@ class Medium {
   Status zero(SectorRange range);
   Status fill(SectorRange range, std::span<const uint8_t> sector);
 
+  // Loses the physical sectors under `range`. Each is bad until one write covers all of it.
+  Status spoil(SectorRange range, Runtime& runtime);
+  bool is_bad(SectorRange range) const;  // any of it
+
   void flush();
   // These two only while nothing else runs.
   void lose_power(const PowerCut& cut, Runtime& runtime);
@@ -75,11 +81,17 @@ class Medium {
   template <typename Action>
   Status for_each_piece(SectorRange range, Action action);
   void undo(const Change& change, uint64_t sector);
+  // Fails if a bad sector is covered only in part, since the rest of it would have to be read.
+  Status heal(SectorRange range);
 
   std::unique_ptr<Store> store_;
   bool volatile_cache_;
   const uint64_t cache_limit_bytes_;
   std::array<std::shared_mutex, stripe_count> stripes_;
+
+  mutable std::mutex bad_mutex_;
+  std::set<uint64_t> bad_;  // by their first logical sector
+  std::atomic<bool> has_had_bad_sectors_ = false;
 
   std::mutex cache_mutex_;
   std::deque<Change> unflushed_;  // oldest first

@@ -21,6 +21,22 @@ TEST(Medium, CompareAndWriteNamesTheFirstDifference) {
   EXPECT_EQ(bench.content(3), 1);
 }
 
+TEST(Medium, ABadSectorLastsUntilOneWriteCoversIt) {
+  Bench bench;
+  bench.a.run(write(0, 1, 24));
+  ASSERT_TRUE(bench.array.spoil({11, 1}));
+  bench.array.clear_faults();
+  EXPECT_TRUE(bench.a.run(read(0, 8)).good());
+  EXPECT_TRUE(bench.a.run(read(16, 8)).good());
+  EXPECT_EQ(bench.a.run(read(15, 1)).sense, sense::unrecovered_read_error);
+  EXPECT_EQ(bench.b.run(compare_and_write(8, 1, 2)).sense, sense::unrecovered_read_error);
+  EXPECT_EQ(bench.a.run(write(8, 2, 7)).sense, sense::write_error);
+  EXPECT_EQ(bench.a.run(write_same({9, 15}, 0)).sense, sense::write_error);
+  EXPECT_TRUE(bench.a.run(write(7, 3, 9)).good());
+  EXPECT_TRUE(bench.b.run(compare_and_write(8, 3, 4)).good());
+  EXPECT_FALSE(bench.array.spoil({lun_sectors, 1}));
+}
+
 TEST(Medium, AHugeUnmapTouchesOnlyWhatWasWritten) {
   Bench bench;
   bench.a.run(write(0, 1, 16));

@@ -17,6 +17,7 @@ constexpr auto fault_kinds = R"(Kinds:
   tear          land some sectors of a write, and fail it
   tear-aborted  land some sectors of a write that is aborted
   medium-error  fail reads and writes
+  bad-sector    lose the 4 KiB under --sectors, unreadable until one write covers it
   flip-bit      corrupt one bit of a read or write, and report success
   no-space      fail writes as a full thin array does
   reject-halfway  do half of a WRITE SAME, and reject it

@@ -112,6 +112,10 @@ Result<json> fault(const Order& order, Array& array) {
   if (order.kind == "drop") {
     ASSIGN(Scope scope, parse_scope(order, array));
     array.drop_connections(scope);
+  } else if (order.kind == "bad-sector") {
+    if (!order.host.empty()) return fail(Code::invalid, "a bad sector is for all hosts");
+    ASSIGN(const SectorRange range, parse_sectors(order.sectors));
+    TRY(array.spoil(range));
   } else if (order.kind == "foreign-reset") {
     array.meddle(Management::reset);
   } else if (order.kind == "foreign-clear") {
