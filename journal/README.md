@@ -83,6 +83,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Migration for a QEMU that takes no locks](migration-without-locks.md)
 - [Checking a volume that is in use](check-in-use.md)
 - [What a repair may decide](repair.md)
+- [Mending a page while hosts run](mending.md)
 - [Telling a wiped root page from one that was never written](wiped-root.md)
 - [How tickets travel in rings and under libvirt](tickets-and-managers.md)
 - [Tickets on the mount and on file exports](tickets-on-files.md)

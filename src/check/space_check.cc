@@ -162,13 +162,9 @@ class SpaceCheck {
 
   // The sum is of one moment only if nothing was allocated or freed while we read.
   void judge_used_space() {
-    if (!journals_.is_still() || !census_.damaged_regions.empty()) return;
-    uint64_t reported = journals_.used_change();
-    for (const Found<SlotRecord>& slot : journals_.registry_at_start().slots) {
-      if (!slot) return;
-      const Bulletin& bulletin = slot->record.bulletin;
-      reported += slot->record.is_reusable() ? bulletin.used : bulletin.used_at_tail;
-    }
+    const std::optional<uint64_t> sum = journals_.used_at_start();
+    if (!sum || !journals_.is_still() || !census_.damaged_regions.empty()) return;
+    const uint64_t reported = *sum;
     const uint64_t marked = look_.blocks.data - look_.blocks.free;
     if (reported == marked) return;
     look_.findings.add({Problem::wrong_counter, geometry_.slot_table.value, reported - marked},

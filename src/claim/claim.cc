@@ -1,6 +1,7 @@
 #include "claim/claim.h"
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 #include "claim/fencing.h"
 #include "claim/settlement.h"
 
@@ -45,17 +46,46 @@ Task<Status> Backoff::pause() {
 }
 
 bool ClaimedSector::belongs_here(const SectorBytes& bytes) const {
-  const auto envelope = open_envelope(bytes);
-  if (!envelope) return may_be_blank_ && is_all_zeros(bytes);
-  return envelope->volume_id == session_.geometry().volume_id && envelope->address == address_;
+  return is_record_of(bytes, session_.geometry(), address_) ||
+         (may_be_blank_ && is_all_zeros(bytes));
 }
 
-Task<Result<SectorBytes>> ClaimedSector::fetch() {
+// Mending waits for takeovers, which can pass a destroyed record but not an unreadable one.
+bool ClaimedSector::waits_for_mending(const Result<SectorBytes>& found, Damage damage) const {
+  if (found) return lane_ == Lane::metadata && damage == Damage::fail && !belongs_here(*found);
+  return failed_with(found, Code::io) && (lane_ == Lane::metadata || lane_ == Lane::recovery);
+}
+
+Task<Result<SectorBytes>> ClaimedSector::fetch(Damage damage) {
+  Result<SectorBytes> found = co_await read();
+  DamageWatch* watch = session_.damage_watch();
+  if (!watch || (found && belongs_here(*found))) co_return found;
+  watch->report(address_);
+  const Duration deadline = watch->deadline();
+  for (bool is_hopeful = true; is_hopeful && waits_for_mending(found, damage);) {
+    is_hopeful = co_await watch->await_news(address_, deadline);
+    found = co_await read();
+  }
+  co_return found;
+}
+
+Task<Result<bool>> ClaimedSector::swap(const SectorBytes& expected, const SectorBytes& desired) {
+  DamageWatch* watch = session_.damage_watch();
+  const uint64_t begun = watch ? watch->begin(address_, desired) : 0;
+  Result<bool> won = co_await session_.compare_and_write(address_, expected, desired, lane_);
+  if (watch) watch->end(address_, begun, std::span(desired).first(won == true ? sector_bytes : 0));
+  co_return won;
+}
+
+Task<Result<SectorBytes>> ClaimedSector::read() {
+  DamageWatch* watch = session_.damage_watch();
   // Callers treat damage as lasting, so one bad read is not enough to report it.
   SectorBytes bytes;
   Status failure;
   for (int attempt = 0; attempt < 3; ++attempt) {
+    const uint64_t begun = watch ? watch->begin(address_, {}) : 0;
     Status status = co_await session_.read(address_, bytes, lane_);
+    if (watch) watch->end(address_, begun, std::span(bytes).first(status ? sector_bytes : 0));
     if (status && belongs_here(bytes)) co_return bytes;
     if (!failed_with(status, Code::io)) CO_TRY(status);
     if (!status) failure = status;
@@ -70,13 +100,13 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
   Backoff backoff(session_, 20ms, 1s);
   for (int attempt = 1;; ++attempt) {
     ATSFS_ASSERT(attempt <= max_tries);
-    Result<bool> won = co_await session_.compare_and_write(address_, expected, desired, lane_);
+    Result<bool> won = co_await swap(expected, desired);
     if (won && *won) co_return desired;
     if (failed_with(won, Code::fenced)) co_return fail(won.error());
     const bool must_read_back = !won || guard("miscompare_is_read_back");
     if (!must_read_back) co_return expected;
 
-    Result<SectorBytes> now = co_await fetch();
+    Result<SectorBytes> now = co_await fetch(damage);
     if (now && *now == desired) {
       // A copy that did not report its win promises no FUA, and one that was cut off may be the
       // reason for a miscompare.
@@ -91,7 +121,7 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
       if (!won && may_be_cached) {
         CO_TRY(co_await session_.barrier(lane_));
         // The cache may have been lost just before the flush.
-        if (guard("claim_is_read_after_its_flush")) now = co_await fetch();
+        if (guard("claim_is_read_after_its_flush")) now = co_await fetch(damage);
       }
     }
     const bool may_overwrite = now && damage == Damage::overwrite;

@@ -42,7 +42,8 @@ class ClaimedSector {
   ClaimedSector(HostSession& session, Sector address, Lane lane, bool may_be_blank)
       : session_(session), address_(address), lane_(lane), may_be_blank_(may_be_blank) {}
 
-  Task<Result<SectorBytes>> fetch();
+  // A request waits while a damaged sector is being mended, unless it will overwrite the damage.
+  Task<Result<SectorBytes>> fetch(Damage damage = Damage::fail);
   // Tries to replace `bytes_`. Returns what the sector is then known to hold.
   Task<Result<SectorBytes>> exchange(const SectorBytes& desired, Damage damage);
 
@@ -53,6 +54,9 @@ class ClaimedSector {
 
  private:
   bool belongs_here(const SectorBytes& bytes) const;
+  bool waits_for_mending(const Result<SectorBytes>& found, Damage damage) const;
+  Task<Result<SectorBytes>> read();
+  Task<Result<bool>> swap(const SectorBytes& expected, const SectorBytes& desired);
 
   bool may_be_blank_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 #include "claim/fencing.h"
 #include "claim/settings_note.h"
 
@@ -44,7 +45,10 @@ Task<Status> HostSession::reread_superblock() {
   CO_ASSIGN(Bytes bytes, co_await read_table(superblock_address, 1, Lane::metadata));
   // While the superblock is damaged, the volume keeps the size that we know.
   auto superblock = decode<Superblock>(bytes, geometry(), superblock_address);
-  if (!superblock) co_return ok();
+  if (!superblock) {
+    if (damage_watch_) damage_watch_->report(superblock_address);
+    co_return ok();
+  }
   if (superblock->record.deadlines() != volume_.superblock.deadlines() ||
       superblock->record.drains_on != volume_.superblock.drains_on) {
     const auto note = co_await read_settings_note(device_, geometry());
@@ -303,6 +307,7 @@ Task<Status> HostSession::read_what_can_be(Sector first, std::span<uint8_t> into
   if (half == 0) {
     reached("metadata_sector_unreadable");
     std::ranges::fill(into, unreadable_filler);
+    if (damage_watch_) damage_watch_->report(first);
     co_return ok();
   }
   CO_TRY(co_await read_what_can_be(first, into.first(half * sector_bytes), lane));

@@ -22,6 +22,7 @@
 
 namespace atsfs {
 
+class DamageWatch;
 class Fencing;
 
 class HostSession {
@@ -135,6 +136,10 @@ class HostSession {
     return outcome;
   }
 
+  // None unless this host mends damage.
+  DamageWatch* damage_watch() const { return damage_watch_; }
+  void set_damage_watch(DamageWatch& watch) { damage_watch_ = &watch; }
+
   // Tasks that run until the session is fenced.
   TaskGroup& background() { return background_; }
 
@@ -157,6 +162,7 @@ class HostSession {
   VolumeDescription volume_;
   const Fencing& fencing_;
   Features known_features_, features_;
+  DamageWatch* damage_watch_ = nullptr;
   Incarnation self_;
   std::optional<Error> fenced_;
   Instant confirmed_until_ = Instant::max();

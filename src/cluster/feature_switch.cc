@@ -167,6 +167,9 @@ Task<Status> confirm_features(HostSession& session) {
     next.proposed = {};
     return Decision::write;
   }));
+  // The copy may be ahead, after an upgrade that met an older host and gave up.
+  if (is_still_damaged && session.damage_watch())
+    CO_TRY(co_await require_of_every_host(session, superblock->features));
   session.hear_of(session.superblock().features & superblock->features);  // joining has flushed
   co_return ok();
 }

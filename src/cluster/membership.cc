@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 #include "claim/fencing.h"
 #include "cluster/feature_switch.h"
 #include "cluster/reservation.h"
@@ -12,6 +13,21 @@ namespace {
 
 constexpr uint32_t spare_join_attempts = 8;
 constexpr int ticks_before_telling_of_a_wait = 3;
+
+// A damaged slot may be that of a namesake, which has yet to write it again.
+Task<Status> outwait_damaged_slots(HostSession& session, Registry& registry) {
+  DamageWatch* watch = session.damage_watch();
+  if (!watch || !guard("joiner_outwaits_damaged_slots")) co_return ok();
+  const Duration deadline = watch->deadline();
+  for (const Peer& peer : registry.peers()) {
+    const Sector address = session.geometry().slot(peer.slot);
+    for (bool is_hopeful = true; !peer.intact && is_hopeful;) {
+      is_hopeful = co_await watch->await_news(address, deadline);
+      CO_TRY(co_await registry.refresh_all());
+    }
+  }
+  co_return ok();
+}
 
 }  // namespace
 
@@ -42,6 +58,7 @@ Task<Status> Membership::join(HostIdentity identity) {
   // In a crowd, each slot that comes free may go to another joiner.
   const uint32_t attempts = spare_join_attempts + session_.geometry().slot_count();
   Incarnation kept;
+  bool has_had_its_name = false;
   for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
     CO_ASSIGN(bool joined, co_await heartbeat_.join(identity_, std::exchange(kept, {})));
     if (!joined) {
@@ -53,8 +70,12 @@ Task<Status> Membership::join(HostIdentity identity) {
       co_return confirmed;
     }
     takeovers_.start();
+    has_had_its_name |= std::ranges::any_of(registry_.peers(), [&](const Peer& peer) {
+      return is_predecessor(peer) && peer.is_live() && !peer.record.is_joining;
+    });
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
+      if (!has_had_its_name) CO_TRY(co_await outwait_damaged_slots(session_, registry_));
       CO_TRY(co_await take_name());
       co_await clear_former_owners();
       succession_.begin();
@@ -267,7 +288,13 @@ Task<Status> Membership::evict(std::string name) {
     co_return fail(Code::not_found, "no host named '{}' is mounted; see 'atsfs hosts'", name);
   }
   for (Incarnation victim : victims) {
-    const Status advanced = co_await takeovers_.advance(victim, TakeoverReason::evicted);
+    Status advanced = co_await takeovers_.advance(victim, TakeoverReason::evicted);
+    const bool met_damage = failed_with(advanced, Code::damaged) || failed_with(advanced, Code::io);
+    if (met_damage && session_.damage_watch()) {
+      CO_TRY(co_await registry_.refresh_all());
+      CO_TRY(co_await outwait_damaged_slots(session_, registry_));
+      advanced = co_await takeovers_.advance(victim, TakeoverReason::evicted);
+    }
     if (!was_recalled(advanced)) CO_TRY(advanced);  // another host goes on with it, or a later try
     CO_TRY(co_await wait_until_ended(victim));
   }

@@ -51,6 +51,7 @@ class Registry {
   void on_need(std::function<void()> call);  // once
 
   Task<Status> refresh();
+  Task<Status> refresh_all() { return read_slots(0, peers_.size()); }  // also the unused end
   // Reads its slot again, unless it is known to have ended.
   Task<Status> refresh(Incarnation incarnation);
   // After work on a slot. It is read again unless the claim's copy is known to be durable.

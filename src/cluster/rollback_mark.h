@@ -22,9 +22,10 @@ inline RollbackMark rollback_mark_of(const Geometry& geometry, Incarnation life,
   // A guest may write anything into its disk, and so also what looks like a record.
   auto version_of = [geometry](Sector at, const SectorBytes& bytes) {
     const bool is_data = at.value * sector_bytes >= geometry.first_data_block.value * block_bytes;
-    const auto envelope = is_data ? std::nullopt : open_envelope(bytes);
+    if (is_data) return std::optional<uint64_t>();
+    const auto envelope = open_envelope(bytes);
     const bool is_record = envelope && envelope->volume_id == geometry.volume_id;
-    return is_record ? std::optional(envelope->stamp.version) : std::nullopt;
+    return std::optional(is_record ? envelope->stamp.version : UINT64_MAX);  // damage shows nothing
   };
   return {sector, has_gone_back, keeps_claims, version_of};
 }

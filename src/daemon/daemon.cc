@@ -51,7 +51,7 @@ OpenOptions with_workers(OpenOptions device, WorkerPool& workers) {
 Task<Result<Json>> check_restart(Daemon* daemon, Json) {
   if (daemon->volume()->is_fenced()) co_return Json::object();
   const std::shared_ptr<Device> device = daemon->rejoiner().share_device();
-  CO_TRY(co_await read_description(*device, daemon->volume()->outline()));
+  CO_TRY(co_await read_description(*device, daemon->volume()->outline(), daemon->mends()));
   co_return Json::object();
 }
 

@@ -47,6 +47,7 @@ class Daemon final : public Host {
   void keep_trying(std::function<Status()> attempt);
 
   const std::string& host_name() const { return options_.mount.host_name; }
+  bool mends() const { return options_.mount.mends; }
   Rejoiner& rejoiner() { return rejoiner_; }
   // What the "state" command answers.
   Json state();

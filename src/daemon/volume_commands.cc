@@ -58,6 +58,12 @@ Task<Result<Json>> grow(Daemon* daemon, Json) {
   co_return Json{{"gained_bytes", gained}};
 }
 
+Task<Result<Json>> mend(Daemon* daemon, Json) {
+  std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(const auto done, co_await volume->mend());
+  co_return Json{{"done", done}};
+}
+
 Task<Result<Json>> add_path(Daemon* daemon, Json request) {
   CO_ASSIGN(std::string url, field<std::string>(request, "url"));
   CO_TRY(co_await daemon->rejoiner().add_path(url));
@@ -93,6 +99,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("forget", std::bind_front(forget, &daemon));
   daemon.add_command("evict", std::bind_front(evict, &daemon));
   daemon.add_command("grow", std::bind_front(grow, &daemon));
+  daemon.add_command("mend", std::bind_front(mend, &daemon));
   daemon.add_command("add-path", std::bind_front(add_path, &daemon));
   daemon.add_command("upgrade", std::bind_front(upgrade, &daemon));
   daemon.add_command("deadlines", std::bind_front(deadlines, &daemon));

@@ -83,6 +83,10 @@ void RecentChanges::Change::make_witness(std::span<const uint8_t> first_sectors)
 Task<Result<bool>> RecentChanges::watch_swap(Sector sector, const SectorBytes& expected,
                                              const SectorBytes& desired, Task<Result<bool>> swap) {
   const auto version = mark_.version_of ? mark_.version_of(sector, desired) : std::nullopt;
+  if (version == UINT64_MAX) {  // a mender's draft, which any host may change
+    const Change change(*this, the_core, Extent{sector, 1});
+    co_return co_await std::move(swap);
+  }
   const bool dates_the_lun = !mark_.version_of || sector == mark_.sector;
   if (dates_the_lun || !version) {
     Change change(*this, the_core, Extent{sector, 1});

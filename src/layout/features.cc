@@ -56,6 +56,7 @@ Features Features::released() {
            Feature::filled_journals,
            Feature::status_pages,
            Feature::policies,
+           Feature::mending,
        }) {
     all = all | of(feature);
   }

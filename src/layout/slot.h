@@ -23,6 +23,28 @@ enum class SlotState : uint8_t { empty, live, fencing, recovered, left };
 // `stuck` is no longer written.
 enum class TakeoverReason : uint8_t { stale, evicted, restarted, stuck };
 
+// A host asks all the others about a damaged page. See mend/roll_call.h.
+struct MendingCall {
+  uint32_t number = 0;  // random; 0 is no call
+  uint32_t page = 0;    // from the start of the LUN
+  bool has_drafts = false;
+
+  bool operator==(const MendingCall&) const = default;
+  static void fields(auto& codec, auto& self) { codec(self.number, self.page, self.has_drafts); }
+};
+
+struct MendingAnswer {
+  uint32_t number = 0;  // of the call
+  bool can_read = false;
+  uint8_t remembered =
+      0;  // a bit for each sector of the page that is an inode of which it has a copy
+
+  bool operator==(const MendingAnswer&) const = default;
+  static void fields(auto& codec, auto& self) {
+    codec(self.number, self.can_read, self.remembered);
+  }
+};
+
 // What a host announces with each heartbeat.
 struct Bulletin {
   // Replay starts here. It may be overwritten only below the value that is on the disk.
@@ -43,6 +65,9 @@ struct Bulletin {
   uint32_t handed_off = 0;
   // From the tail up to here, each place of the journal has held an intact page. Also apart.
   Sequence filled_end;
+  // With Feature::mending. Also apart.
+  MendingCall call;
+  MendingAnswer answer;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -96,6 +121,7 @@ struct SlotRecord {
     codec(self.bulletin.filled_end);
     codec(self.initiator, self.ports);
     codec(self.is_forgotten);
+    codec(self.bulletin.call, self.bulletin.answer);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

@@ -1,6 +1,7 @@
 #include "lease/file_records.h"
 
 #include "claim/claim.h"
+#include "claim/damage_watch.h"
 
 namespace atsfs {
 namespace {
@@ -33,7 +34,9 @@ Task<Result<FileRecords>> read_file(HostSession& session, FileId file) {
   // Callers treat damage as lasting, so one bad read is not enough to report it.
   for (int attempt = 1;; ++attempt) {
     std::array<uint8_t, 2 * sector_bytes> pair;
-    CO_TRY(co_await session.read(session.geometry().lease(file.index), pair, Lane::metadata));
+    const Sector first = session.geometry().lease(file.index);
+    CO_TRY(co_await read_records(session, first, pair));
+    if (DamageWatch* watch = session.damage_watch()) watch->note_files(first, pair);
     Result<FileRecords> records = decode_file(pair, session.geometry(), file.index);
     if (records && !is_generation(records->lease, file)) co_return fail(file_is_gone());
     if (records || attempt == read_attempts) co_return records;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 #include "map/page_io.h"
 
 namespace atsfs {
@@ -91,6 +92,7 @@ Task<> Look::read(HostSession& session, Sightings& sightings, std::shared_ptr<Re
   const Status status = co_await session.read(first, reading->bytes, Lane::metadata);
   if (status) {
     reading->state = sightings.note(first, reading->bytes) == reading->last_seen ? same : changed;
+    if (DamageWatch* watch = session.damage_watch()) watch->note_files(first, reading->bytes);
   } else {
     reading->state = failed;
   }

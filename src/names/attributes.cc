@@ -1,6 +1,7 @@
 #include "names/attributes.h"
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 #include "redo/peer_journal.h"
 
 namespace atsfs {
@@ -270,7 +271,7 @@ Task<Result<std::vector<Xattr>>> FileAttributes::read_xattrs(FileId file, Sector
                                                              uint32_t sectors) {
   if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());
   Bytes bytes(sectors * sector_bytes);
-  CO_TRY(co_await session_.read(first, bytes, Lane::metadata));
+  CO_TRY(co_await read_records(session_, first, bytes));
   std::vector<Xattr> xattrs;
   for (uint32_t step = 0; step < sectors; ++step) {
     CO_ASSIGN(auto stored,

@@ -1,5 +1,7 @@
 #include "names/name_index.h"
 
+#include "claim/damage_watch.h"
+
 namespace atsfs {
 
 Name NameIndex::name_of(FileId directory, std::string_view text) const {
@@ -113,7 +115,7 @@ Task<Result<std::vector<NameEntry>>> NameIndex::entries(FileId directory) {
   for (uint32_t done = 0; own.overflowed && done < window.buckets; done += buckets_per_read) {
     const uint32_t count = std::min(buckets_per_read, window.buckets - done);
     Bytes table(count * sector_bytes);
-    CO_TRY(co_await session_.read(window.first + done, table, Lane::metadata));
+    CO_TRY(co_await read_records(session_, window.first + done, table));
     for (uint32_t step = 0; step < count; ++step) {
       const Sector address = window.first + (done + step);
       CO_ASSIGN(auto bucket, decode<BucketRecord>(sector_at(table, step), geometry, address));

@@ -1,5 +1,7 @@
 #include "redo/peer_journal.h"
 
+#include "claim/damage_watch.h"
+
 namespace atsfs {
 namespace {
 
@@ -22,7 +24,10 @@ std::span<const uint8_t> page_at(std::span<const uint8_t> run, uint32_t index) {
 Task<Result<Peer>> glance_at(HostSession& session, Registry& registry, Incarnation writer) {
   if (registry.has_ended(writer)) co_return registry.peer(writer.slot);
   const Sector address = session.geometry().slot(writer.slot);
-  CO_ASSIGN(const Bytes bytes, co_await session.read_table(address, 1, Lane::metadata));
+  SectorBytes bytes;
+  const Status read = co_await read_records(session, address, bytes);
+  if (!failed_with(read, Code::io)) CO_TRY(read);
+  if (!read) bytes = {};
   const auto slot = decode<SlotRecord>(bytes, session.geometry(), address);
   Peer seen = registry.peer(writer.slot);
   if (slot && slot->stamp.version > seen.version) {

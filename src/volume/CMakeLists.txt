@@ -1,1 +1,1 @@
-atsfs_library(atsfs_volume LINK atsfs_locks atsfs_names)
+atsfs_library(atsfs_volume LINK atsfs_mend)

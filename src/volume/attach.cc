@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "claim/fencing.h"
+#include "claim/settings_note.h"
 #include "device/hosts_key.h"
 
 namespace atsfs {
@@ -24,13 +25,21 @@ bool may_stand_in(const VolumeDescription& copy, const VolumeOutline& last) {
          VolumeOutline{copy.geometry.volume_id, copy.superblock.features, copy.geometry.regions};
 }
 
+// The copy is rolled forward: see mend/rebuild_superblock.cc.
+Task<Result<bool>> is_mended_by_hosts(Device& device, const VolumeDescription& copy) {
+  if (!copy.superblock.features.has(Feature::mending) || copy.superblock.timed_fencing)
+    co_return false;
+  CO_ASSIGN(const SettingsNote note, co_await read_settings_note(device, copy.geometry));
+  co_return !note.later || note.later->deadlines() == copy.superblock.deadlines();
+}
+
 }  // namespace
 
 Key new_key_for(std::string_view host_name, uint64_t random) {
   return make_hosts_key(XXH3_64bits(host_name.data(), host_name.size()), random);
 }
 
-Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last) {
+Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last, bool mends) {
   if (device.info().sectors <= superblock_copy_address.value) {
     co_return fail(Code::invalid, "this LUN is too small to hold an atsfs volume");
   }
@@ -38,7 +47,11 @@ Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline l
   if (failed_with(volume, Code::damaged) || failed_with(volume, Code::io) ||
       failed_with(volume, Code::invalid)) {
     auto copy = co_await read_superblock(device, superblock_copy_address);
-    if (copy && may_stand_in(*copy, last)) {
+    bool stands_in = copy && may_stand_in(*copy, last);
+    if (copy && mends && !stands_in) {
+      CO_ASSIGN(stands_in, co_await is_mended_by_hosts(device, *copy));
+    }
+    if (stands_in) {
       volume = std::move(copy);
       volume->is_from_copy = true;
     } else if (copy) {
@@ -77,11 +90,11 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vec
 }
 
 Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation,
-                                       VolumeOutline last) {
+                                       VolumeOutline last, bool mends) {
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
-  CO_ASSIGN(VolumeDescription volume, co_await read_description(device, last));
+  CO_ASSIGN(VolumeDescription volume, co_await read_description(device, last, mends));
   if (volume.is_from_copy) {
-    spdlog::warn("the superblock is damaged, so this restart uses its copy; see 'atsfs check'");
+    spdlog::warn("the superblock is damaged, so this host uses its copy; see 'atsfs check'");
   }
   CO_TRY(require_no_repair(volume.superblock));
   device.trust_preemption_on(volume.superblock.drains_on);

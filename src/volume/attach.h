@@ -11,7 +11,9 @@ Key new_key_for(std::string_view host_name, uint64_t random);
 
 // The superblock, checked against the size of the LUN. A restarted daemon knows the `last` that its
 // predecessor ran with, and so may go on from a copy that agrees, as that one would have gone on.
-Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last = {});
+// A host that `mends` may go by any copy that has the latest deadlines.
+Task<Result<VolumeDescription>> read_description(Device& device, VolumeOutline last = {},
+                                                 bool mends = false);
 
 // Registers `key` if the LUN is reserved by atsfs, and says whether it did. Refuses a LUN that
 // something else has reserved.
@@ -22,6 +24,6 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vec
 // For a host: the volume, with `key` registered under a standing reservation unless the volume has
 // timed fencing. Nothing is written to the medium.
 Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation,
-                                       VolumeOutline last = {});
+                                       VolumeOutline last = {}, bool mends = false);
 
 }  // namespace atsfs

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 #include "layout/file.h"
 #include "layout/region.h"
 #include "map/block_map.h"
@@ -75,6 +78,52 @@ Task<Result<bool>> load_unless_destroyed(HostSession& session, Claim<R>& claim) 
             co_await session.compare_and_write(claim.address(), bytes, bytes, claim.lane()));
   if (!is_there) CO_TRY(loaded);
   spdlog::error("{}", loaded.error().message);
+  co_return false;
+}
+
+// Likewise for a page, in both copies. Only a host that mends goes on past one.
+Task<Result<bool>> is_destroyed(HostSession& session, PageAddress address) {
+  if (!session.damage_watch()) co_return false;
+  CO_ASSIGN(const auto copies, co_await PageCopies::read(session, address, 1, Lane::recovery));
+  for (int copy : {0, 1}) {
+    const auto page = copies.copy(copy, 0);
+    if (page.empty() || is_record_of(page, session.geometry(), address.copies[0])) co_return false;
+    for (uint32_t index = 0; index < page_sectors; ++index) {
+      SectorBytes bytes;
+      std::ranges::copy(page.subspan(index * sector_bytes, sector_bytes), bytes.begin());
+      CO_ASSIGN(const bool is_there,
+                co_await session.compare_and_write(address.copies[copy] + index, bytes, bytes,
+                                                   Lane::recovery));
+      if (!is_there) co_return false;
+    }
+  }
+  spdlog::error("the page at sector {} is lost in both copies; run 'atsfs check'",
+                address.copies[0]);
+  co_return true;
+}
+
+// False if the record's leaf is destroyed. It then fails every read until a repair.
+Task<Result<bool>> load_unless_destroyed(HostSession& session, BlockMap& map,
+                                         const JournalRecord& record) {
+  const Status loaded = co_await map.load(record.plane, record.logical, Lane::recovery);
+  if (loaded) co_return true;
+  if (!failed_with(loaded, Code::damaged)) CO_TRY(loaded);
+  const PageAddress leaf = record.is_wide()
+                               ? map.header(record.plane).leaf_address(wide_leaf_of(record.logical))
+                               : map.root().leaf_address(leaf_of(record.logical));
+  CO_ASSIGN(const bool is_proved, co_await is_destroyed(session, leaf));
+  if (!is_proved) CO_TRY(loaded);
+  co_return false;
+}
+
+// Whether nothing of the map can be found, or nothing of one plane.
+Task<Result<bool>> has_lost_a_head(HostSession& session, FileIndex index,
+                                   const Result<ChosenPage<RootPage>>& root) {
+  if (!root) co_return co_await is_destroyed(session, root_address(session.geometry(), index));
+  for (Plane plane{1}; plane.value <= root->page.planes; ++plane) {
+    CO_ASSIGN(const bool is_lost, co_await is_destroyed(session, root->page.header_address(plane)));
+    if (is_lost) co_return true;
+  }
   co_return false;
 }
 
@@ -159,13 +208,21 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPa
   MapCache cache(0);
   BlockMap map(session, cache, root);
   EarlierMap earlier;
+  std::set<std::pair<Plane, LogicalBlock>> lost_leaves;  // by their ends
   for (const auto& [sequence, record] : records) {
     if (record.is_wide()) CO_TRY(co_await map.load_headers(Lane::recovery));
     if (!has_place_for(map, record)) {
       co_return fail(Code::damaged, "the journal names a map page that does not exist");
     }
     if (RecordEffect::of(record).entries > 0) {
-      CO_TRY(co_await map.load(record.plane, record.logical, Lane::recovery));
+      const std::pair leaf(record.plane, record.is_wide() ? wide_leaf_end(record.logical)
+                                                          : page_end(record.logical));
+      if (lost_leaves.contains(leaf)) continue;
+      CO_ASSIGN(const bool is_intact, co_await load_unless_destroyed(session, map, record));
+      if (!is_intact) {
+        lost_leaves.insert(leaf);
+        continue;
+      }
     }
     if (holder == Holder::unknown) earlier.note(map, record);
     const bool in_root = root.page.applied_tenure == tenure &&
@@ -196,6 +253,26 @@ Task<Status> replay_map(HostSession& session, Incarnation victim, const ChosenPa
   co_return co_await write_pages(session, pages, Lane::recovery, progress);
 }
 
+// The inode shares a page with the lease. With both gone, the root page shows the generation if it
+// has seen this tenure, or has blocks, which a deleted file's has not. If it does not, the records
+// go into a generation that no host has seen, so that the file is set aside with its data.
+Task<Result<uint32_t>> find_generation(HostSession& session, FileIndex index, Tenure tenure,
+                                       const PageCopies& copies) {
+  constexpr uint32_t past_any_generation = 1 << 20;
+  const Geometry& geometry = session.geometry();
+  Claim<InodeRecord> inode(session, geometry.inode(index), Lane::recovery);
+  if (!session.damage_watch()) {
+    CO_TRY(co_await inode.load());
+    co_return inode->generation;
+  }
+  const auto root = latest_root({copies.copy(0, 0), copies.copy(1, 0)}, geometry, index);
+  if (root && (root->applied_tenure >= tenure || root->live_blocks + root->discarded_blocks > 0))
+    co_return root->file.generation;
+  CO_ASSIGN(const bool is_intact, co_await load_unless_destroyed(session, inode));
+  if (is_intact) co_return inode->generation;
+  co_return (root ? root->file.generation : 0) + past_any_generation;
+}
+
 // The journal says if the victim may have let go, unless an older atsfs wrote it. Then only the
 // root page shows that, since a tenure ends only once it reflects all of its records. So if the
 // newer copy lacks one the victim still holds the file, and if it has a later tenure it does not.
@@ -207,13 +284,14 @@ Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, File
   const Geometry& geometry = session.geometry();
   const Tenure tenure = records.back().record.file_tenure;
   std::erase_if(records, [&](const auto& entry) { return entry.record.file_tenure != tenure; });
-  Claim<InodeRecord> inode(session, geometry.inode(index), Lane::recovery);
-  CO_TRY(co_await inode.load());
-  const FileId file{index, inode->generation};
   const PageAddress address = root_address(geometry, index);
   CO_ASSIGN(const auto copies, co_await PageCopies::read(session, address, 1, Lane::recovery));
+  CO_ASSIGN(const uint32_t generation, co_await find_generation(session, index, tenure, copies));
+  const FileId file{index, generation};
   CO_ASSIGN(const auto root, copies.choose<RootPage>(0, geometry, file));
-  if (root.version == 0) {
+  // A file whose first record is still in the journal has had no root page yet.
+  const bool is_new = session.damage_watch() && records.front().record.change == Change::touch;
+  if (root.version == 0 && !is_new) {
     co_return fail(Code::damaged, "file {} has neither a lease nor a root page", index);
   }
   if (root.page.applied_tenure > tenure) co_return ok();
@@ -232,8 +310,11 @@ Task<Status> replay_with_no_lease(HostSession& session, Incarnation victim, File
 Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex index,
                          Records records) {
   Claim<LeaseRecord> lease(session, session.geometry().lease(index), Lane::recovery);
-  CO_ASSIGN(const bool is_intact, co_await load_unless_destroyed(session, lease));
-  if (!is_intact) co_return co_await replay_with_no_lease(session, victim, index, records);
+  const Result<bool> is_intact = co_await load_unless_destroyed(session, lease);
+  // The mender has had its turn by then.
+  const bool stays_unreadable = failed_with(is_intact, Code::io) && session.damage_watch();
+  if (!stays_unreadable) CO_TRY(is_intact);
+  if (is_intact != true) co_return co_await replay_with_no_lease(session, victim, index, records);
   std::erase_if(records, [](const SequencedRecord& entry) { return entry.record.is_release(); });
   if (std::erase_if(records, [&](const SequencedRecord& entry) {
         return !lease->in_use ||
@@ -243,11 +324,21 @@ Task<Status> replay_file(HostSession& session, Incarnation victim, FileIndex ind
   }
   if (records.empty()) co_return ok();
 
-  CO_ASSIGN(const auto root, co_await read_root(session, {index, lease->generation},
-                                                lease->has_root, Lane::recovery));
-  CO_TRY(co_await replay_map(session, victim, root, lease->tenure, records, Holder::the_victim));
-  co_return co_await lease.update([](LeaseRecord& next) {
-    return std::exchange(next.has_root, true) ? Decision::leave : Decision::write;
+  const auto root =
+      co_await read_root(session, {index, lease->generation}, lease->has_root, Lane::recovery);
+  Status applied = root ? ok() : fail(root.error());
+  if (root) {
+    applied =
+        co_await replay_map(session, victim, *root, lease->tenure, records, Holder::the_victim);
+  }
+  bool is_lost = false;
+  if (failed_with(applied, Code::damaged)) {
+    CO_ASSIGN(is_lost, co_await has_lost_a_head(session, index, root));
+  }
+  if (!is_lost) CO_TRY(applied);
+  co_return co_await lease.update([&](LeaseRecord& next) {
+    return std::exchange(is_lost ? next.damaged : next.has_root, true) ? Decision::leave
+                                                                       : Decision::write;
   });
 }
 

@@ -4,9 +4,9 @@
 // Anything that it had released is skipped, however many records name it. A replay that is cut
 // short at any point can be run again from the start.
 //
-// It succeeds only if every other record is in its map. A lease or a region that is proved to be
-// destroyed does not stop it, and is left to a repair. Any other damage may be a misread, and if it
-// is not, a repair needs the journal. So it fails, and the takeover is tried again.
+// It succeeds only if every other record is in its map. A lease, a region or a map page that is
+// proved to be destroyed does not stop it, and is left to the mender or a repair. Any other damage
+// may be a misread. So it fails, and the takeover is tried again.
 #pragma once
 
 #include "cluster/takeover.h"

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 
 namespace atsfs {
 namespace {
@@ -69,6 +70,8 @@ Task<Result<bool>> Sweeper::find_work() {
     const uint32_t count = std::min(files_per_read, geometry.files - first.value);
     CO_ASSIGN(Bytes table,
               co_await session_.read_table(geometry.lease(first), 2 * count, Lane::background));
+    if (DamageWatch* watch = session_.damage_watch())
+      watch->note_files(geometry.lease(first), table);
     for (uint32_t step = 0; step < count; ++step) {
       auto file = decode_file(sector_at(table, 2 * step, 2), geometry, first + step);
       complete &= file.has_value();

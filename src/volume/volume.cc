@@ -8,6 +8,7 @@
 #include "image/tidier.h"
 #include "image/waking.h"
 #include "locks/locks.h"
+#include "mend/mender.h"
 #include "names/commits.h"
 #include "names/replaced_file.h"
 #include "redo/ring_filler.h"
@@ -82,6 +83,7 @@ struct Volume::Parts {
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
   StatusBoard status_board{session, registry};
+  mend::Mender mender{context, membership.takeovers()};
   Signal never{session.runtime()};
   bool uses_the_settings_note = false;
 
@@ -145,8 +147,8 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   }
   const HostIdentity identity{options.host_name, options.machine_id,
                               new_key_for(options.host_name, runtime.random()), options.version};
-  auto description =
-      co_await attach(device, identity.key, options.restore_reservation, options.last_outline);
+  auto description = co_await attach(device, identity.key, options.restore_reservation,
+                                     options.last_outline, options.mends);
   Status allowed = description ? ok() : fail(description.error());
   if (allowed) allowed = require_features(description->superblock.features, options.known_features);
   if (allowed && options.uses_the_settings_note && !description->is_from_copy) {
@@ -157,6 +159,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   std::unique_ptr<Volume> volume(
       new Volume(std::make_unique<Parts>(runtime, device, std::move(*description), options)));
   Parts& parts = *volume->parts_;
+  if (options.mends) parts.mender.start();
   if (Status joined = co_await parts.join(identity); !joined) {
     (void)co_await device.unregister_key();
     co_await volume->stop(joined.error().message);
@@ -485,6 +488,8 @@ Task<Status> Volume::evict(std::string host) { return parts_->membership.evict(s
 Task<Status> Volume::forget(std::string host) {
   return forget_host(parts_->session, parts_->registry, std::move(host));
 }
+
+Task<Result<std::vector<std::string>>> Volume::mend() { return parts_->mender.mend_all(); }
 
 // It raises the version of sector 0, which would hide that this has gone back.
 Task<Result<uint64_t>> Volume::grow() {

@@ -45,6 +45,7 @@ struct MountOptions {
   // a compare-and-write a second for each busy file.
   bool records_times = false;
   bool fills_its_journal = false;  // unless it is to zero nothing ahead: see redo/ring_filler.h
+  bool mends = false;              // see mend/mender.h; only a test leaves damage alone
   bool uses_the_settings_note = false;  // see claim/settings_note.h; only a simulation does not
   // A file that has snapshots is neither deleted nor replaced. Only a simulation allows that.
   bool keeps_snapshots = false;
@@ -207,6 +208,8 @@ class Volume {
   Task<Status> evict(std::string host);
   // For a host that has been taken over, and will not be back: it counts as having left.
   Task<Status> forget(std::string host);
+  // Mends every damaged record that can be while hosts run, also at a loss, and says what it did.
+  Task<Result<std::vector<std::string>>> mend();
   // Takes in an enlarged LUN, and returns the bytes gained.
   Task<Result<uint64_t>> grow();
   Task<Status> record_drain_verdict(std::string model, bool drains);  // see drain_verdict.h

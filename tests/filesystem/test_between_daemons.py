@@ -111,7 +111,7 @@ def test_a_host_mounts_although_its_last_directory_is_now_another_hosts(cast):
 
 
 def test_a_restart_outlasts_a_damaged_first_sector(cast):
-    lab = cast.lab(hosts=1)
+    lab = cast.lab(hosts=1, mount_options=["--no-mending"])
     host, = lab.hosts
     guest = cast.holder(host.mount / "image").do(SAVE)
     damage_first_sector(lab)
@@ -131,7 +131,7 @@ def test_a_crash_with_timed_fencing_outlasts_a_damaged_first_sector(cast):
 
 
 def test_no_restart_forgets_a_peers_grow(cast):
-    lab = cast.lab(hosts=2, stale_window="60s", mount_options=["--restart-wait", "60s"])
+    lab = cast.lab(hosts=2, stale_window="60s", mount_options=["--restart-wait", "60s", "--no-mending"])
     host, peer = lab.hosts
     host.kill_daemon()
     lab.san.grow("32G")
@@ -157,7 +157,7 @@ def test_a_restart_is_refused_if_the_copy_may_not_stand_in(cast):
 
 
 def test_no_restart_believes_a_copy_that_a_grow_has_left_ahead(cast):
-    lab = cast.lab(hosts=1)
+    lab = cast.lab(hosts=1, mount_options=["--no-mending"])
     host, = lab.hosts
     lab.san.grow("32G")
     stall = lab.san.fault("stall", op="compare_and_write", sectors="0+1")

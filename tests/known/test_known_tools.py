@@ -3,25 +3,9 @@
 import os
 import subprocess
 
-from check.test_restored_superblock import stranger_on
 from known_issues import expect, known_issue
-from lab_host import Host
 from mounted import NOBODY
-from processes import program, wait_until
-
-
-@known_issue("only a daemon that has been mounted goes by the copy")
-def test_a_host_mounts_by_the_copy_of_a_damaged_superblock(make_lab):
-    lab = make_lab(hosts=1, size="1G")
-    with stranger_on(lab.url) as stranger:
-        stranger.write(0, bytes(512), fua=True)
-    late = Host("late", lab.url, lab.directory / "late")
-    try:
-        late.start(wait=False)
-        wait_until(lambda: late.is_mounted() or not late.is_running(), "the mount or its refusal")
-        expect(late.is_running(), "it cannot mount")
-    finally:
-        late.remove()
+from processes import program
 
 
 @known_issue("only root can see or set a limit")

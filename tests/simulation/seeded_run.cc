@@ -5,6 +5,7 @@
 
 #include "layout/newer_version.h"
 #include "layout/slot.h"
+#include "tests/simulation/faults/bad_sectors.h"
 #include "tests/simulation/faults/nemesis.h"
 #include "tests/simulation/inspector.h"
 #include "tests/simulation/stage.h"
@@ -94,6 +95,11 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
     options.mount.reserve_bytes =
         dice.spread(1, std::max<uint64_t>(256 / region_blocks, 1)) * format.region_bytes;
   options.mount.fills_its_journal = seed % 10'000'000 >= 9'000'000;
+  if (has_bad_sectors(seed)) {
+    options.mount.mends = true;
+    format.features = Features::of_this_program();
+    format.max_hosts += 2 * page_sectors;  // or a joiner might find every slot destroyed
+  }
   fit_array(options, regions);
   return options;
 }
@@ -219,16 +225,22 @@ RunSummary run_seed(uint64_t seed, RunOptions options) {
                   has_long_errors(seed) ? Nemesis::Errors::long_lasting : Nemesis::Errors::brief);
   std::optional<Inspector> inspector;
   if (options.check_in_use) inspector.emplace(cluster, duration / 20);
+  std::optional<BadSectors> bad_sectors;
+  if (has_bad_sectors(seed)) bad_sectors.emplace(referee, seed, duration / 6);
   nemesis.run(duration, fault_gap);
   faults.heal();
   inspector.reset();
   workload.wind_down();
+  if (bad_sectors) bad_sectors->finish();
   run_calm_phase(referee,
                  {.fill = is_tight && dice.one_in(2),
                   .delete_everything = dice.one_in(2),
                   .further_fencing = further_fencing(cluster),
                   .also_require = [&] { workload.lock_users().require_all_free(); }},
-                 [&] { return workload.is_idle() && nemesis.is_idle(); });
+                 [&] {
+                   return workload.is_idle() && nemesis.is_idle() &&
+                          (!bad_sectors || bad_sectors->has_recounted());
+                 });
 
   auto was_recovered = [](Life& life) { return life.fate.recovered.has_come(); };
   return {cluster.hosts(), cluster.world().elapsed(), referee.requests(),

@@ -38,6 +38,11 @@ constexpr bool has_snapshots(uint64_t seed) { return seed % 100'000'000 / 10'000
 // In the seventh, hosts have more sessions than their share of keys, and seldom a verdict.
 constexpr bool has_few_keys(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 6; }
 
+// In the eighth, pages of metadata are destroyed, and the hosts mend them.
+constexpr bool has_bad_sectors(uint64_t seed) {
+  return seed < first_timed_seed && seed % 100'000'000 / 10'000'000 == 7;
+}
+
 struct RunSummary {
   size_t hosts = 0;
   Duration simulated{};

@@ -8,7 +8,7 @@ import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SIMULATED = "device layout claim cluster redo space lease map image locks names volume".split()
+SIMULATED = "device layout claim cluster redo space lease map image locks names mend volume".split()
 BROKEN_PROMISE = 3  # its exit code
 
 

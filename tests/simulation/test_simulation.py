@@ -16,6 +16,7 @@ SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, 
 LONG_ERRORS = 1_000_000_000  # see seeded_run.h
 RESERVE = 50_000_000
 FILLED_JOURNALS = RESERVE + 9_000_000
+BAD_SECTORS = 70_000_000
 SNAPSHOTS = 90_000_000
 TIMED = 10_000_000_000
 # A seed has only so many faults. So a new kind of fault needs more seeds, or the others get rarer.
@@ -58,6 +59,13 @@ def test_seeds_with_snapshots(first):
     summary = run_campaign(program(), first, 400, JOBS)
     assert summary.failures == {}
     assert summary.totals["seeds"] == 400 and summary.reached["snapshot_was_read"] > 300
+
+
+@pytest.mark.parametrize("first", [BAD_SECTORS + 1, LONG_ERRORS + BAD_SECTORS + 1])
+def test_seeds_with_bad_sectors(first):
+    summary = run_campaign(program(), first, 200, JOBS)
+    assert summary.failures == {}
+    assert summary.totals["seeds"] == 200 and summary.reached["request_waited_for_mending"] > 200
 
 
 def test_seeds_under_sanitizers():

@@ -72,6 +72,16 @@ Records Journals::of_region(RegionIndex region, const RegionRecord& claim) const
   return look_up(by_region_, {region.value, claim.owner, claim.tenure});
 }
 
+std::optional<uint64_t> Journals::used_at_start() const {
+  uint64_t used = used_change_;
+  for (const Found<SlotRecord>& slot : at_start_.slots) {
+    if (!slot) return std::nullopt;
+    const Bulletin& bulletin = slot->record.bulletin;
+    used += slot->record.is_reusable() ? bulletin.used : bulletin.used_at_tail;
+  }
+  return used;
+}
+
 Task<Status> Journals::follow() {
   while (!stopping_) {
     co_await stop_requested_.wait_for(poll_interval);
@@ -88,7 +98,8 @@ void Journals::stop() {
 }
 
 std::vector<Block> Journals::changed_blocks() const {
-  std::vector<Block> blocks = later_blocks_;
+  std::vector<Block> blocks;
+  for (const auto& [block, was_used] : later_blocks_) blocks.push_back(block);
   if (has_gaps()) blocks.insert(blocks.end(), earlier_blocks_.begin(), earlier_blocks_.end());
   return blocks;
 }
@@ -146,7 +157,7 @@ void Journals::note(Incarnation host, const SequencedRecord& sequenced) {
   if (has_begun_) {
     if (!guard("check_follows_journals")) return;
     changed_files_.insert(record.file.value);
-    if (record.used_change() != 0) later_blocks_.push_back(record.block);
+    if (record.used_change() != 0) later_blocks_.emplace(record.block, record.used_change() < 0);
     return;
   }
   ++record_count_;

@@ -37,13 +37,13 @@ class Journals {
   explicit Journals(const Reader& reader) : reader_(reader), stop_requested_(reader.runtime()) {}
 
   Task<Status> begin();
-  const Registry& registry_at_start() const { return at_start_; }
 
   // The records from before the start that replay would apply under this claim, in order.
   Records of_file(FileIndex file, const Found<LeaseRecord>& lease) const;  // none if it is damaged
   Records of_region(RegionIndex region, const RegionRecord& claim) const;
   uint64_t record_count() const { return record_count_; }
-  int64_t used_change() const { return used_change_; }
+  // The sum over the slots and their records. Nothing if a slot is damaged.
+  std::optional<uint64_t> used_at_start() const;
 
   // Keeps up with the hosts until stop(), and then catches up once more.
   Task<Status> follow();
@@ -57,6 +57,8 @@ class Journals {
   bool has_changed(FileIndex file) const { return changed_files_.contains(file.value); }
   // With gaps, the records from before the start are not to be relied on either.
   std::vector<Block> changed_blocks() const;
+  // Those that have changed hands since the start, and whether each was in use then.
+  const std::map<Block, bool>& later_blocks() const { return later_blocks_; }
 
   // Looks for what would stop a replay, such as a durable page that is lost in both copies.
   Task<Result<std::optional<Error>>> find_damage(Incarnation host) const;
@@ -85,7 +87,8 @@ class Journals {
   uint64_t record_count_ = 0;
   int64_t used_change_ = 0;
   std::unordered_set<uint32_t> changed_files_;
-  std::vector<Block> earlier_blocks_, later_blocks_;
+  std::vector<Block> earlier_blocks_;
+  std::map<Block, bool> later_blocks_;
 };
 
 }  // namespace atsfs::check

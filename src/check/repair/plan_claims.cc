@@ -37,6 +37,7 @@ bool drop_lost_readers(const Wreck& wreck, LeaseRecord& lease) {
 void keep_counters(const LeaseRecord& old, LeaseRecord& next) {
   next.reuse_count = old.reuse_count;
   next.handoffs = old.handoffs;
+  next.is_protected = old.is_protected;
   next.last_sharing = old.last_sharing;
   next.padding = old.padding;
   next.more_padding = old.more_padding;

@@ -57,16 +57,26 @@ std::map<FileIndex, Tenure> highest_tenures_in(const Ring& ring) {
   return highest;
 }
 
-SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
-                        std::optional<Sequence> tail) {
-  const Pages& pages = ring.lives[host.number];
+Sequence durable_end_of(const Pages& pages) {
   Sequence durable_end;
   for (const auto& [sequence, page] : pages) {
     if (page) durable_end = std::max(durable_end, std::min(page->durable_end, sequence));
   }
-  // To start too early does no harm, as long as the run is unbroken from there to its end.
-  Sequence next = tail.value_or(durable_end);
-  while (!tail && next.value > 0 && pages.contains({next.value - 1})) --next.value;
+  return durable_end;
+}
+
+// To start too early does no harm, as long as the run is unbroken from there to its end.
+Sequence start_of_run(const Pages& pages) {
+  Sequence start = durable_end_of(pages);
+  while (start.value > 0 && pages.contains({start.value - 1})) --start.value;
+  return start;
+}
+
+SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
+                        std::optional<Sequence> tail) {
+  const Pages& pages = ring.lives[host.number];
+  const Sequence durable_end = durable_end_of(pages);
+  Sequence next = tail.value_or(start_of_run(pages));
 
   SalvagedJournal journal{.host = host, .highest_tenures = highest_tenures_in(ring)};
   // A restarted daemon begins in the middle of a ring, and may go round its end.
@@ -96,6 +106,14 @@ SalvagedJournal salvage(const Geometry& geometry, Ring& ring, Incarnation host,
 }
 
 }  // namespace
+
+Task<Result<LastRun>> find_last_run(const Reader& reader, SlotIndex slot) {
+  CO_ASSIGN(const Ring ring, co_await read_ring(reader, slot));
+  if (!ring.unreadable.empty()) co_return fail(Code::io, "the array cannot read its journal");
+  if (ring.lives.empty()) co_return LastRun{};
+  const auto& [life, pages] = *ring.lives.rbegin();
+  co_return LastRun{life, start_of_run(pages)};
+}
 
 Task<Result<std::map<SlotIndex, SalvagedJournal>>> salvage_journals(const Reader& reader,
                                                                     Registry& registry) {

@@ -28,4 +28,11 @@ struct SalvagedJournal {
 Task<Result<std::map<SlotIndex, SalvagedJournal>>> salvage_journals(const Reader& reader,
                                                                     Registry& registry);
 
+// The latest life that has a page in one ring, or 0, and where a replay of it can start.
+struct LastRun {
+  uint32_t life = 0;
+  Sequence start;
+};
+Task<Result<LastRun>> find_last_run(const Reader& reader, SlotIndex slot);
+
 }  // namespace atsfs::check

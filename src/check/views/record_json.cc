@@ -101,10 +101,17 @@ struct Render {
             FIELD(created),       FIELD(under_repair), FIELD(drains_on),      FIELD(label),
             FIELD(shorter_grace), FIELD(is_retiming),  FIELD(version_of_copy)};
   }
+  static Json of(const MendingCall& record) {
+    return {FIELD(number), FIELD(page), FIELD(has_drafts)};
+  }
+  static Json of(const MendingAnswer& record) {
+    return {FIELD(number), FIELD(can_read), FIELD(remembered)};
+  }
   static Json of(const Bulletin& record) {
-    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),      FIELD(held_blocks),
-            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry),    FIELD(wanted),
-            FIELD(overdue_beats), FIELD(handed_off),   FIELD(filled_end)};
+    return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),       FIELD(held_blocks),
+            FIELD(pending_frees), FIELD(tidying),      FIELD(hungry),     FIELD(wanted),
+            FIELD(overdue_beats), FIELD(handed_off),   FIELD(filled_end), FIELD(call),
+            FIELD(answer)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),    FIELD(key),

@@ -79,6 +79,13 @@ void print_findings(const check::Report& report) {
   }
 }
 
+bool has_damaged_records(const check::Report& report) {
+  return std::ranges::any_of(report.findings, [](const check::Finding& finding) {
+    return finding.problem == check::Problem::damaged_record ||
+           finding.problem == check::Problem::damaged_event;
+  });
+}
+
 void print(const check::Report& report) {
   print_findings(report);
   const check::BlockTotals& blocks = report.blocks;
@@ -92,8 +99,10 @@ void print(const check::Report& report) {
     say("{} was changing hands during the check, and is left for the next\n",
         format_blocks(blocks.changed_hands));
   }
-  say("{}\n", report.is_consistent()
-                  ? "The volume is consistent."
+  say("{}\n", report.is_consistent() ? "The volume is consistent."
+              : has_damaged_records(report)
+                  ? "The volume is NOT consistent. Run 'atsfs check --repair' on a mountpoint, and "
+                    "for what is left unmount it on every host."
                   : "The volume is NOT consistent. Unmount it on every host, and run "
                     "'atsfs check --repair'.");
 }
@@ -165,8 +174,45 @@ Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& devic
   co_return code;
 }
 
+Result<check::Report> check_as_observer(const Target& target) {
+  check::Report report;
+  auto work = [](check::Report* into, Runtime& runtime, Device& device) -> Task<Result<int>> {
+    CO_ASSIGN(*into, co_await check_with_progress(runtime, device));
+    co_return 0;
+  };
+  TRY(observe(target, std::bind_front(work, &report)));
+  return report;
+}
+
+// The daemon does it: see mend/mender.h.
+Result<int> mend(const Options& options, const Target& target, check::Report report) {
+  const std::vector<std::string> plan{
+      "mend the damaged records while the hosts run, set aside any file whose name no host knows, "
+      "and clear extended attributes that are lost"};
+  OrderedJson outcome{{"plan", plan}, {"repaired", false}};
+  if (!options.json) print_findings(report);
+  if (!approve(options, plan)) {
+    if (!options.json) return fail(Code::denied, "nothing was changed; --yes goes ahead");
+    return show(options, report, outcome);
+  }
+  ASSIGN(const Json answer, call_daemon(target.mountpoint, {{"command", "mend"}}));
+  const auto done = answer.value("done", std::vector<std::string>());
+  outcome["done"] = done;
+  outcome["repaired"] = true;
+  if (!options.json) {
+    for (const std::string& line : done) say("{}\n", printable(line));
+    say("\nChecking again:\n");
+  }
+  ASSIGN(report, check_as_observer(target));
+  return show(options, report, outcome);
+}
+
 Result<int> run(const Options& options) {
   ASSIGN(const Target target, resolve_target(options.target));
+  if (options.repair && target.daemon) {
+    ASSIGN(check::Report report, check_as_observer(target));
+    if (has_damaged_records(report)) return mend(options, target, std::move(report));
+  }
   if (options.repair) return with_device(target.url, std::bind_front(repair, options));
   return observe(target, std::bind_front(only_check, options));
 }
@@ -174,8 +220,10 @@ Result<int> run(const Options& options) {
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_report_options(app, *options);
-  CLI::Option* repair = app.add_flag("--repair", options->repair,
-                                     "Show a plan to repair it, and ask; no host may be mounted");
+  CLI::Option* repair =
+      app.add_flag("--repair", options->repair,
+                   "Show a plan to repair it, and ask. On a mountpoint it mends records while "
+                   "hosts run; for the rest no host may be mounted");
   app.add_flag("--yes", options->yes, "Carry the plan out without asking")->needs(repair);
   app.add_option("--give-up", options->repair_options.give_up,
                  "A path or file number that loses the blocks that it shares with another file")

@@ -43,6 +43,7 @@ struct Options {
   MountOptions mount{.reserve_bytes = std::nullopt,
                      .records_times = true,
                      .fills_its_journal = true,
+                     .mends = true,
                      .keeps_snapshots = true,
                      .version = version_and_commit()};
   uint64_t waiting_bytes = std::max(sixteenth_of_memory(), fuse::Backlog::least_bound);
@@ -372,6 +373,11 @@ Action define(CLI::App& app) {
   // every host is surely stopped. It has no journal entry: see docs/runbook.md.
   app.add_flag("--restore-reservation", options->mount.restore_reservation,
                "The array lost its reservation, and you have made sure that no host is running");
+  // It keeps damage as it is, to be looked at; there is nothing to measure. It is off because one
+  // bad sector can then close the volume, and no other host can mend while this one is mounted. See
+  // journal/mending.md.
+  app.add_flag("!--no-mending", options->mount.mends,
+               "Leave damaged records as they are, which keeps other hosts from mending too");
   add_examples(app, {"atsfs mount iscsi://san/iqn.2027-01.com.example:vms/0 /srv/vms",
                      "atsfs mount /dev/mapper/vms /srv/vms",
                      "atsfs mount --config /etc/atsfs/vms.toml --background"});

@@ -23,6 +23,7 @@ class FenceWatcher {
   // For each command that has changed the medium.
   void observe(const san::CommandView& command, Fate& sender);
   void observe_tool(const san::CommandView& command);  // a change that no host made
+  void observe_damage(Sector page);
   void observe_flush();
   // The audit cannot ask the array. Switching it off flushes it.
   void observe_cache(bool is_volatile);
@@ -36,6 +37,7 @@ class FenceWatcher {
   };
 
   void observe_slot(const SlotWrite& write);
+  bool observe_mending(const SlotWrite& write, const Result<Stamped<SlotRecord>>& found);
   void vacate(SlotIndex index);
   bool has_lost_only_its_twin(Incarnation kept) const;
   void require_a_need(Incarnation victim, bool was_overdue, const Fate& recoverer) const;
@@ -52,6 +54,9 @@ class FenceWatcher {
   std::map<SlotIndex, std::string> live_names_;
   std::map<SlotIndex, Incarnation> recoverers_;  // of the takeovers that are under way
   std::vector<SlotWrite> unflushed_;
+  bool has_seen_damage_ = false;
+  std::set<SlotIndex> destroyed_, drafted_;  // at any time, and now
+  std::set<Incarnation> ownerless_;          // a mender has made them up
 };
 
 }  // namespace atsfs::sim

@@ -57,6 +57,11 @@ class SimulatedCluster {
   void crash(size_t host) { life(host).crash(); }
   void reconfigure(san::Configuration next);
   void power_cut(san::PowerCut cut = {});
+  void note_damage(Sector first) {
+    fence_watcher_.observe_damage(first);
+    destroyed_.insert(first);
+  }
+  bool was_destroyed(Sector first) const { return destroyed_.contains(first); }
   // For tools: an open Device with no key and a path identity of its own. It lasts until
   // close_device(), or as long as the cluster.
   Device& open_device(std::string_view name);
@@ -95,6 +100,7 @@ class SimulatedCluster {
   Geometry geometry_;
   FenceWatcher fence_watcher_{array_, geometry_, timeline_};
   uint64_t fingerprint_ = 0;
+  std::set<Sector> destroyed_;
 
   std::deque<Machine> machines_;
   std::deque<Life> lives_;

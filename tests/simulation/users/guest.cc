@@ -135,7 +135,9 @@ void Guest::require_cause(const Refusal& refusal) {
   auto takes_it = [&](const Hold& request) {
     return disk.is_written() && !is_ours(request.life) && request.when.ended > disk.since;
   };
+  const SimulatedCluster& cluster = referee_.cluster();
   const bool is_wanted =
+      cluster.was_destroyed(cluster.geometry().lease(disk.id.index)) ||  // then nobody can tell
       referee_.handoffs().has_rival(disk.id, machine.name, disk.since) ||
       std::ranges::any_of(referee_.file(disk.id).leases.readers_requests(), takes_it) ||
       std::ranges::any_of(referee_.file(disk.id).content.edits(), is_foreign);

@@ -1,0 +1,14 @@
+// How far the slots' count of used blocks is from the regions, also while hosts allocate and free.
+#pragma once
+
+#include <optional>
+
+#include "check/reading/reader.h"
+
+namespace atsfs::check {
+
+// What must be added to the count. Nothing if a slot or a region is damaged, or a host came or
+// went. A block that passes between two hosts during the call can make it wrong, so ask twice.
+Task<Result<std::optional<int64_t>>> find_miscount(const Reader& reader);
+
+}  // namespace atsfs::check

@@ -1,0 +1,74 @@
+#include "mend/file_verdict.h"
+
+#include "names/name_rules.h"
+
+namespace atsfs::mend {
+namespace {
+
+// Beyond any tenure or generation that has left no trace.
+constexpr uint32_t unseen = 1024;
+// As after a repair: nobody knows who has held the file, so no guest from before is resumed.
+constexpr HostTag tag_of_a_mender{1};
+
+const RootPage* root_of(const FileEvidence& evidence, uint32_t generation) {
+  const bool is_its = evidence.root && evidence.root->file.generation == generation;
+  return is_its ? &*evidence.root : nullptr;
+}
+
+bool has_blocks(const RootPage* root) {
+  return root && (root->live_blocks > 0 || root->discarded_blocks > 0 ||
+                  root->map_block_count() + root->index_block_count() > 0);
+}
+
+}  // namespace
+
+std::optional<InodeRecord> inode_after(const FileEvidence& evidence, const Geometry& geometry) {
+  const auto& [index, lease, copy, entries, root, last_generation] = evidence;
+  if (index == root_directory.index) return copy;
+  if (lease && !lease->in_use) return InodeRecord{.generation = lease->generation};
+
+  const bool is_current =
+      copy && (lease ? copy->generation == lease->generation : copy->generation >= last_generation);
+  auto is_its_name = [&](const NameEntry& entry) {
+    return bears(geometry, *copy, {copy->parent, entry.hash});
+  };
+  if (is_current && (copy->linked ? std::ranges::any_of(entries, is_its_name) : entries.empty()))
+    return copy;
+  if (entries.empty() && !has_blocks(root_of(evidence, evidence.generation())))
+    return InodeRecord{.generation = copy && !lease ? copy->generation : 0};
+  return std::nullopt;
+}
+
+LeaseRecord lease_after(const FileEvidence& evidence, const std::optional<InodeRecord>& inode,
+                        uint32_t random) {
+  ATSFS_ASSERT(evidence.lease || inode);
+  const uint32_t generation =
+      evidence.lease ? evidence.lease->generation
+                     : std::max(inode->generation, inode->linked ? 0 : evidence.last_generation);
+  const RootPage* root = root_of(evidence, generation);
+  Tenure tenure = evidence.lease ? evidence.lease->tenure : Tenure{};
+  if (evidence.root)
+    tenure = std::max({tenure, evidence.root->applied_tenure, evidence.root->last_writers_tenure});
+  tenure = tenure + unseen;
+
+  LeaseRecord lease{.generation = generation, .in_use = true};
+  if (evidence.lease) {
+    lease = *evidence.lease;
+  } else if (inode->linked || has_blocks(root)) {
+    lease.last_holder = tag_of_a_mender;
+    lease.last_held_in = tenure;
+    if (root) lease.origin = root->origin;
+  } else {
+    return {.generation = generation + unseen, .tenure = tenure};
+  }
+  if (!lease.writer) {
+    lease.tenure = tenure;
+    lease.background = false;
+    lease.tidy_due = root && (root->discarded_blocks > 0 || root->collection_due);
+  }
+  lease.has_root |= root != nullptr;
+  lease.reuse_count += random % (uint32_t(1) << 31) + unseen;  // so that every view is read again
+  return lease;
+}
+
+}  // namespace atsfs::mend

@@ -1,0 +1,174 @@
+#include <set>
+
+#include "check/reading/maps.h"
+#include "check/reading/name_index.h"
+#include "layout/set_aside.h"
+#include "mend/file_verdict.h"
+#include "mend/rebuild.h"
+#include "names/name_locks.h"
+
+namespace atsfs::mend {
+namespace {
+
+FileIndex file_of(const Geometry& geometry, Sector address) {
+  return {uint32_t((address - geometry.file_table) / 2)};
+}
+
+// An inode that is damaged cannot be renamed, so its entries stay where they are.
+Result<std::vector<NameEntry>> entries_for(const check::NameIndex& names, FileIndex index) {
+  std::vector<NameEntry> entries;
+  for (const auto& [address, bucket] : names.buckets) {
+    if (!bucket) return fail(more_is_damaged());
+    for (const NameEntry& entry : bucket->record.entries) {
+      const bool leads_there = entry.file == index.value || entry.incoming == index.value;
+      if (leads_there && index != root_directory.index) entries.push_back(entry);
+    }
+  }
+  return entries;
+}
+
+Task<Result<FileEvidence>> read_evidence(const check::Reader& reader, FileIndex index) {
+  const Geometry& geometry = reader.geometry();
+  FileEvidence evidence{index};
+  CO_ASSIGN(evidence.root, co_await check::read_latest_root(reader, index));
+  if (evidence.root) {
+    evidence.last_generation = evidence.root->file.generation;
+  } else {
+    CO_ASSIGN(const auto root, co_await check::read_root(reader, {index}, false, {}));
+    if (root.mirror == check::Mirror::lost) co_return fail(more_is_damaged());
+  }
+  CO_ASSIGN(const auto bucket,
+            co_await read_record<BucketRecord>(reader, geometry.directory(index)));
+  if (bucket)
+    evidence.last_generation = std::max(evidence.last_generation, bucket->record.generation);
+  const Extent its_xattrs{geometry.xattrs(index), xattr_sectors_per_file};
+  CO_ASSIGN(const auto xattrs, co_await reader.table<XattrRecord>(its_xattrs));
+  for (const auto& found : xattrs) {
+    if (found)
+      evidence.last_generation = std::max(evidence.last_generation, found->record.generation);
+  }
+  co_return evidence;
+}
+
+// As the repair of an unmounted volume does when it has no directory to put the file in.
+Task<Result<InodeRecord>> set_aside(Job job, const FileEvidence& evidence) {
+  const Geometry& geometry = job.geometry();
+  const FileIndex index = evidence.index;
+  const WallTime now = job.session().runtime().wall_time();
+  CO_ASSIGN(const auto bucket,
+            co_await read_record<BucketRecord>(job.reader, geometry.directory(index)));
+  CO_TRY(bucket);
+  const bool has_children = bucket->record.generation == evidence.generation() &&
+                            (bucket->record.overflowed || !bucket->record.entries.empty());
+  const bool is_directory = index == root_directory.index || has_children;
+  InodeRecord inode{.generation = evidence.generation(),
+                    .kind = is_directory ? FileKind::directory : FileKind::regular,
+                    .linked = true,
+                    .ownership = {.mode = is_directory ? 0700u : 0600u},
+                    .accessed = now,
+                    .changed = now,
+                    .modified = now};
+  if (index == root_directory.index) {
+    CO_TRY(co_await job.drafts.finish(geometry.inode(index), inode));
+    job.losses.push_back("the root directory now has mode 0700: open it again for your guests");
+    co_return inode;
+  }
+
+  inode.name = unsheltered_prefix(index) + "unnamed";
+  NameIndex names(job.context);
+  NameLocks locks(job.context, names);
+  const Name name = names.name_of(root_directory, inode.name);
+  CO_ASSIGN(const NameEntry taken, co_await locks.lock(name, index));
+  Status finished = fail(Code::exists, "/{} is in the way; move it", inode.name);
+  if (taken.file == 0 || taken.file == index.value)
+    finished = co_await job.drafts.finish(geometry.inode(index), inode);
+  CO_TRY(co_await locks.unlock(name));
+  CO_TRY(finished);
+  job.losses.push_back(fmt::format("a file has lost its name, and is now /{}", inode.name));
+  for (const NameEntry& old : evidence.entries) {
+    CO_ASSIGN(const auto parent,
+              co_await read_record<BucketRecord>(job.reader, geometry.directory({old.directory})));
+    CO_TRY(parent);
+    const Name former{{{old.directory}, parent->record.generation}, old.hash};
+    CO_TRY(co_await locks.settle(former, NameLocks::For::request));
+  }
+  co_return inode;
+}
+
+Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::NameIndex>& names) {
+  const Geometry& geometry = job.geometry();
+  Drafts& drafts = job.drafts;
+  const Sector its_lease = geometry.lease(index), its_inode = geometry.inode(index);
+  CO_ASSIGN(FileEvidence evidence, co_await read_evidence(job.reader, index));
+  const Stamped<LeaseRecord> held = drafts.at<LeaseRecord>(its_lease);
+  if (!drafts.has(its_lease)) {
+    CO_ASSIGN(const auto lease,
+              decode<LeaseRecord>(drafts.page().at(its_lease), geometry, its_lease));
+    evidence.lease = lease.record;
+  } else if (held.record.writer || !is_all_zeros(held.record.readers)) {
+    evidence.lease = held.record;
+  }
+
+  std::optional<InodeRecord> inode;
+  if (drafts.has(its_inode)) {
+    const Stamped<InodeRecord> copy = drafts.at<InodeRecord>(its_inode);
+    if (copy.stamp.version != 0) evidence.copy = copy.record;
+    CO_ASSIGN(evidence.entries, entries_for(*names, index));
+    inode = inode_after(evidence, geometry);
+    if (inode) {
+      CO_TRY(co_await drafts.finish(its_inode, *inode, copy.stamp.version));
+    } else if (job.loss == Loss::accepted) {
+      CO_ASSIGN(inode, co_await set_aside(job, evidence));
+    }
+  } else {
+    CO_ASSIGN(const auto sound,
+              decode<InodeRecord>(drafts.page().at(its_inode), geometry, its_inode));
+    inode = sound.record;
+  }
+
+  if (drafts.has(its_lease) && (inode || evidence.lease)) {
+    LeaseRecord lease = lease_after(evidence, inode, uint32_t(job.session().runtime().random()));
+    lease.is_protected = held.record.is_protected && held.record.generation == lease.generation;
+    CO_TRY(co_await drafts.finish(its_lease, lease, held.stamp.version));
+    if (lease.in_use && (lease.tidy_due || (inode && !inode->linked)))
+      job.context.tidy_queue.add({index, lease.generation});
+  }
+  if (inode) co_return ok();
+  co_return fail(Code::damaged, "no host knows the name of file {}", index);
+}
+
+}  // namespace
+
+Task<Result<bool>> can_rebuild_files(const check::Reader& reader, const TablePage& found,
+                                     uint8_t remembered) {
+  const Geometry& geometry = reader.geometry();
+  CO_ASSIGN(const auto names, co_await check::NameIndex::read(reader));
+  for (Sector address : found.damaged()) {
+    const FileIndex index = file_of(geometry, address);
+    if (address != geometry.inode(index) || remembered >> (address - found.first()) & 1) continue;
+    CO_ASSIGN(FileEvidence evidence, co_await read_evidence(reader, index));
+    CO_ASSIGN(evidence.entries, entries_for(names, index));
+    if (!inode_after(evidence, geometry)) co_return false;
+  }
+  co_return true;
+}
+
+Task<Status> rebuild_files(Job job) {
+  std::set<FileIndex> files;
+  std::optional<check::NameIndex> names;
+  for (Sector address : job.drafts.addresses()) {
+    const FileIndex index = file_of(job.geometry(), address);
+    files.insert(index);
+    if (names || address != job.geometry().inode(index)) continue;
+    CO_ASSIGN(names, co_await check::NameIndex::read(job.reader));
+  }
+  Status outcome;
+  for (FileIndex index : files) {
+    const Status rebuilt = co_await rebuild_file(job, index, names);
+    if (!failed_with(rebuilt, Code::damaged)) CO_TRY(rebuilt);
+    if (!rebuilt) outcome = rebuilt;
+  }
+  co_return outcome;
+}
+
+}  // namespace atsfs::mend

@@ -1,0 +1,91 @@
+#include <set>
+
+#include "base/hooks.h"
+#include "check/repair/salvage.h"
+#include "mend/rebuild.h"
+#include "mend/slot_verdict.h"
+
+namespace atsfs::mend {
+namespace {
+
+// The hosts' keys that no slot shows as live.
+Task<Result<std::set<Key>>> find_stray_keys(ImageContext& context) {
+  HostSession& session = context.session;
+  CO_ASSIGN(const auto keys, session.watch(co_await session.device().registered_keys()));
+  CO_TRY(co_await context.registry.refresh_all());
+  std::set<Key> strays;
+  for (Key key : keys) {
+    if (is_kind(key, KeyKind::host)) strays.insert(key);
+  }
+  for (const Peer& peer : context.registry.peers()) {
+    if ((peer.intact && peer.is_live()) || peer.slot == session.self().slot)
+      strays.erase(Key{peer.record.key});
+  }
+  co_return strays;
+}
+
+// A host that lives writes its slot again within a grace, and a joiner finds one. Whoever has a key
+// and no slot after that is shut out. The reset is for those whose keys were gone already.
+Task<Status> shut_out_the_owners(Job job) {
+  HostSession& session = job.session();
+  CO_ASSIGN(const auto at_first, co_await find_stray_keys(job.context));
+  const Duration deadline = job.context.deadline(session.superblock().grace());
+  while (!at_first.empty() && !job.context.has_passed(deadline)) {
+    CO_TRY(co_await job.context.heartbeat.next_tick());
+    CO_TRY(co_await job.drafts.load());
+    if (job.drafts.addresses().empty()) co_return ok();
+  }
+  CO_ASSIGN(const auto still, co_await find_stray_keys(job.context));
+  if (!guard("mender_shuts_out_the_owner")) co_return ok();
+  for (Key key : still) {
+    if (!at_first.contains(key)) continue;
+    CO_TRY(session.watch(co_await session.device().preempt(key)));
+  }
+  CO_TRY(session.watch(co_await session.device().reset()));
+  co_return co_await session.flush(Lane::metadata);
+}
+
+Task<Result<uint32_t>> last_ended_in(const check::Reader& reader, SlotIndex slot) {
+  const Extent extent{reader.geometry().event({slot, 0}), events_per_slot};
+  CO_ASSIGN(const auto events, co_await reader.table<EventRecord>(extent));
+  uint32_t last = 0;
+  for (const auto& event : events) {
+    if (!event) co_return fail(more_is_damaged());
+    last = std::max(last, event->record.victim.number);
+  }
+  co_return last;
+}
+
+}  // namespace
+
+Task<Status> rebuild_slots(Job job) {
+  CO_TRY(co_await shut_out_the_owners(job));
+  CO_TRY(co_await job.drafts.load());
+  for (Sector address : job.drafts.addresses()) {
+    const SlotIndex slot{uint16_t(address - job.geometry().slot_table)};
+    if (slot == job.session().self().slot) continue;  // the next heartbeat writes it
+    const Stamped<SlotRecord> copy = job.drafts.at<SlotRecord>(address);
+    auto shares_its_key = [&](const Peer& peer) {
+      return peer.intact && peer.is_live() && peer.slot != slot &&
+             peer.record.key == copy.record.key;
+    };
+    // A restart that has kept this slot for its next life. Its key has not been preempted.
+    if (!copy.record.is_reusable() &&
+        std::ranges::any_of(job.context.registry.peers(), shares_its_key))
+      co_return fail(Code::not_ready, "its host is restarting");
+    SlotEvidence evidence;
+    if (copy.stamp.version != 0) evidence.copy = copy.record;
+    CO_ASSIGN(evidence.last_ended, co_await last_ended_in(job.reader, slot));
+    if (slot.value < job.geometry().host_slots) {
+      CO_ASSIGN(const auto run, co_await check::find_last_run(job.reader, slot));
+      evidence.last_in_journal = run.life;
+      evidence.start_of_its_run = run.start;
+    }
+    SlotRecord next = slot_after(evidence);
+    next.is_forgotten |= next.name.empty() && job.session().has(Feature::policies);
+    CO_TRY(co_await job.drafts.finish(address, next, copy.stamp.version));
+  }
+  co_return co_await job.context.registry.refresh_all();
+}
+
+}  // namespace atsfs::mend

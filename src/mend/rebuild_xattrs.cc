@@ -1,0 +1,43 @@
+#include "check/reading/catalog.h"
+#include "mend/rebuild.h"
+
+namespace atsfs::mend {
+namespace {
+
+FileIndex file_of(const Geometry& geometry, Sector address) {
+  return {uint32_t((address - geometry.xattr_table) / xattr_sectors_per_file)};
+}
+
+Task<Result<bool>> is_in_use(const check::Reader& reader, Sector address) {
+  const Sector its_lease = reader.geometry().lease(file_of(reader.geometry(), address));
+  CO_ASSIGN(const auto lease, co_await read_record<LeaseRecord>(reader, its_lease));
+  co_return !lease || lease->record.in_use;
+}
+
+}  // namespace
+
+Task<Result<bool>> can_rebuild_xattrs(const check::Reader& reader, const TablePage& found) {
+  for (Sector address : found.damaged()) {
+    CO_ASSIGN(const bool is_used, co_await is_in_use(reader, address));
+    if (is_used) co_return false;
+  }
+  co_return true;
+}
+
+Task<Status> rebuild_xattrs(Job job) {
+  Status outcome;
+  for (Sector address : job.drafts.addresses()) {
+    CO_ASSIGN(const bool is_used, co_await is_in_use(job.reader, address));
+    const std::string loss =
+        fmt::format("file {} has lost its extended attributes", file_of(job.geometry(), address));
+    if (is_used && job.loss == Loss::refused) {
+      outcome = fail(Code::damaged, "{}", loss);
+      continue;
+    }
+    CO_TRY(co_await job.drafts.finish(address, XattrRecord{}));
+    if (is_used && std::ranges::count(job.losses, loss) == 0) job.losses.push_back(loss);
+  }
+  co_return outcome;
+}
+
+}  // namespace atsfs::mend

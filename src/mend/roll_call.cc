@@ -1,0 +1,195 @@
+#include "mend/roll_call.h"
+
+#include <set>
+
+#include "base/hooks.h"
+#include "mend/testimony.h"
+
+namespace atsfs::mend {
+namespace {
+
+constexpr int looks_per_beat = 8;
+constexpr uint32_t ticks_until_passed_over = 3;
+
+bool is_beating(const Peer& peer) {
+  return peer.is_live() && peer.intact && peer.silent_ticks < ticks_until_passed_over;
+}
+
+Sector page_in(MendingCall call) { return {call.page * page_sectors}; }
+
+}  // namespace
+
+RollCall::RollCall(HostSession& session, Registry& registry, Heartbeat& heartbeat,
+                   Takeovers& takeovers, Journal& journal, const Recollection& recollection)
+    : session_(session),
+      registry_(registry),
+      heartbeat_(heartbeat),
+      takeovers_(takeovers),
+      journal_(journal),
+      recollection_(recollection),
+      wake_(session.runtime()) {}
+
+void RollCall::start() {
+  session_.background().spawn(answer_calls());
+  session_.background().spawn([](RollCall* self) -> Task<> {
+    while (co_await self->heartbeat_.next_tick()) self->wake_.notify_all();
+  }(this));
+}
+
+const Peer* RollCall::leader() const {
+  const auto found = std::ranges::find_if(registry_.peers(), [](const Peer& peer) {
+    return is_beating(peer) && peer.record.bulletin.call.number != 0;
+  });
+  return found == registry_.peers().end() ? nullptr : &*found;
+}
+
+Task<> RollCall::answer_calls() {
+  while (co_await session_.wait(wake_)) {
+    const Peer* caller = leader();
+    if (!caller || !session_.self() || !session_.has(Feature::mending)) continue;
+    const MendingCall call = caller->record.bulletin.call;
+    if (heartbeat_.bulletin().answer.number == call.number) continue;
+    const Result<MendingAnswer> given = co_await answer(call);
+    if (!given) continue;
+    heartbeat_.bulletin().answer = *given;
+    heartbeat_.announce_soon();
+  }
+}
+
+Task<Status> RollCall::await_own(MendingCall call, std::function<bool()> is_so) {
+  while (!is_so()) {
+    CO_TRY(co_await session_.sleep(session_.beat_interval() / looks_per_beat));
+    if (!leader() || leader()->record.bulletin.call != call) co_return fail(disturbed());
+  }
+  co_return ok();
+}
+
+Task<Result<MendingAnswer>> RollCall::answer(MendingCall call) {
+  const Sector page = page_in(call);
+  const Geometry& geometry = session_.geometry();
+  if (kind_at(geometry, page) == Kind::none) CO_TRY(co_await session_.reread_superblock());
+  const Kind kind = kind_at(geometry, page);
+  if (kind == Kind::none) co_return fail(Code::invalid, "no record belongs there");
+  MendingAnswer given{call.number};
+  if (!call.has_drafts) {
+    CO_ASSIGN(const TablePage found, co_await TablePage::read(session_, page));
+    given.can_read = found.unreadable().empty();
+    for (uint32_t index = 0; index < page_sectors; ++index)
+      given.remembered |= (recollection_.inode(page + index) != nullptr) << index;
+    co_return given;
+  }
+
+  auto is_still = [&] {
+    if (kind != Kind::slots)
+      return recollection_.is_quiet(page) || !guard("answer_outwaits_claims");
+    for (uint32_t index = 0; index < page_sectors; ++index) {
+      if (takeovers_.is_active({uint16_t(page + index - geometry.slot_table)})) return false;
+    }
+    return true;
+  };
+  CO_TRY(co_await await_own(call, is_still));
+  Drafts drafts(session_, call);
+  CO_TRY(co_await drafts.load());
+  CO_TRY(co_await testify(session_, registry_, recollection_, drafts));
+  if (kind == Kind::regions && guard("answer_outwaits_a_checkpoint")) {
+    const Sequence end = journal_.mark().sequence;
+    CO_TRY(co_await await_own(call, [&] { return !journal_.may_be_replayed(end); }));
+  }
+  co_return given;
+}
+
+MendingCall RollCall::new_call(Sector page, bool has_drafts) const {
+  const auto number = uint32_t(session_.runtime().random() % UINT32_MAX + 1);
+  return {number, uint32_t(page.value / page_sectors), has_drafts};
+}
+
+Task<Status> RollCall::announce(MendingCall call) {
+  heartbeat_.bulletin().call = call;
+  CO_TRY(co_await heartbeat_.announce());
+  wake_.notify_all();
+  co_return co_await registry_.refresh_all();
+}
+
+void RollCall::hang_up() {
+  if (std::exchange(heartbeat_.bulletin().call, {}) != MendingCall{}) heartbeat_.announce_soon();
+}
+
+Task<Status> RollCall::look_again(Duration deadline) {
+  if (heartbeat_.healthy_time() > deadline)
+    co_return fail(Code::not_ready, "some host does not answer; see 'atsfs status'");
+  CO_TRY(co_await session_.sleep(session_.beat_interval() / looks_per_beat));
+  wake_.notify_all();
+  co_return co_await registry_.refresh_all();
+}
+
+Task<Status> RollCall::take_turn(Sector page) {
+  const MendingCall call = new_call(page, false);
+  const Duration deadline = heartbeat_.healthy_time() + 2 * session_.patience();
+  auto is_at_it = [&](const Peer& peer) {
+    const MendingCall& theirs = peer.record.bulletin.call;
+    return is_beating(peer) && peer.slot != session_.self().slot && theirs.number != 0 &&
+           theirs.page == call.page;
+  };
+  CO_TRY(co_await registry_.refresh());
+  for (bool has_called = false;;) {
+    if (!has_called && std::ranges::none_of(registry_.peers(), is_at_it)) {
+      CO_TRY(co_await announce(call));
+      has_called = true;
+    }
+    if (has_called && leader() && leader()->slot == session_.self().slot) co_return ok();
+    CO_TRY(co_await look_again(deadline));
+    CO_ASSIGN(const TablePage found, co_await TablePage::read(session_, page));
+    if (found.is_sound()) co_return ok();
+  }
+}
+
+Task<Result<MendingAnswer>> RollCall::hear_who_can_read() {
+  MendingAnswer all{heartbeat_.bulletin().call.number};
+  const Duration deadline = heartbeat_.healthy_time() + session_.patience();
+  for (std::set<Incarnation> heard;;) {
+    bool has_heard_all = true;
+    for (const Peer& peer : registry_.peers()) {
+      const MendingAnswer& theirs = peer.record.bulletin.answer;
+      if (theirs.number == all.number) {
+        heard.insert(peer.incarnation());
+        all.can_read |= theirs.can_read;
+        all.remembered |= theirs.remembered;
+      }
+      has_heard_all &= !is_beating(peer) || heard.contains(peer.incarnation());
+    }
+    if (has_heard_all) co_return all;
+    CO_TRY(co_await look_again(deadline));
+  }
+}
+
+Task<Result<Drafts>> RollCall::gather(const TablePage& found) {
+  const MendingCall call = new_call(found.first(), true);
+  const bool is_of_slots = kind_at(session_.geometry(), found.first()) == Kind::slots;
+  Drafts drafts(session_, call);
+  CO_TRY(co_await drafts.place(found));
+  CO_TRY(co_await announce(call));
+
+  const Duration deadline = heartbeat_.healthy_time() + session_.patience();
+  std::set<Incarnation> heard;
+  // Twice, since one read of the slots can show that a life has ended and not yet show its heir.
+  for (int quiet_looks = 0; !drafts.addresses().empty();) {
+    ++quiet_looks;
+    for (const Peer& peer : registry_.peers()) {
+      if (!peer.intact && is_of_slots) continue;
+      if (!peer.intact) co_return fail(Code::not_ready, "a host slot must be mended first");
+      if (peer.record.bulletin.answer.number == call.number) heard.insert(peer.incarnation());
+      const bool has_ended = is_of_slots ? !peer.is_live() : peer.record.is_reusable();
+      if (has_ended || heard.contains(peer.incarnation())) continue;
+      if (!guard("mender_hears_every_host")) continue;
+      registry_.need(peer.incarnation());
+      quiet_looks = 0;
+    }
+    if (quiet_looks == 0) CO_TRY(co_await look_again(deadline));
+    if (quiet_looks == 1) CO_TRY(co_await registry_.refresh_all());
+    CO_TRY(co_await drafts.load());
+    if (quiet_looks == 2) break;
+  }
+  co_return drafts;
+}
+
+}  // namespace atsfs::mend
