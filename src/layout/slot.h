@@ -53,10 +53,13 @@ struct Bulletin {
   // the tail and by all records. The sum over the slots is the volume's used space.
   int64_t used_at_tail = 0;
   int64_t used = 0;
-  uint64_t held_blocks = 0;         // free, in regions that it owns
-  uint64_t pending_frees = 0;       // discarded blocks that it means to free, as far as it knows
-  bool tidying = false;             // it has space to give back that pending_frees may not count
-  bool hungry = false;              // it can find no space: please give back regions that have some
+  uint64_t held_blocks = 0;    // free, in regions that it owns
+  uint64_t pending_frees = 0;  // discarded blocks that it means to free, as far as it knows
+  bool tidying = false;        // it has space to give back that pending_frees may not count
+  bool hungry = false;         // it can find no space: please give back regions that have some
+  // With Feature::snapshots: regions with free blocks that it has just given back to hungry hosts,
+  // each as its index plus 1. Stored apart.
+  std::array<uint32_t, 3> offered{};
   std::vector<RegionIndex> wanted;  // it has blocks to free in these: please give them back
   // For how many heartbeats a step of a takeover has waited beyond its patience. Stored apart.
   uint16_t overdue_beats = 0;
@@ -122,6 +125,7 @@ struct SlotRecord {
     codec(self.initiator, self.ports);
     codec(self.is_forgotten);
     codec(self.bulletin.call, self.bulletin.answer);
+    codec(self.bulletin.offered);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

@@ -16,7 +16,9 @@ BlockMap::BlockMap(HostSession& session, MapCache& cache, const ChosenPage<RootP
     : commons_{session, cache},
       root_(root.page),
       root_stored_{root.version, root.spare_copy},
-      root_is_stored_(root.version != 0) {}
+      root_is_stored_(root.version != 0) {
+  if (root_.planes > 0) cache.note_versions();
+}
 
 RootPage& BlockMap::amend_root() {
   root_changed_ = true;
@@ -134,6 +136,7 @@ void BlockMap::apply(const JournalRecord& record, bool in_root) {
   if (effect.entries > 0) make_room_to_change(record.plane, record.logical);
   std::scoped_lock lock(commons_.mutex);
   if (record.is_wide()) {
+    commons_.cache.note_versions();
     wide_.apply(record, effect);
   } else if (effect.entries > 0) {
     apply_to_plane_0(record.logical, effect);

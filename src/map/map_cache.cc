@@ -7,8 +7,9 @@ constexpr uint64_t min_pages = uint64_t(4) * run_leaves;
 
 }  // namespace
 
-MapCache::MapCache(uint64_t limit_bytes)
-    : limit_pages_(std::max(limit_bytes / page_bytes, min_pages)) {}
+MapCache::MapCache(uint64_t limit_bytes, uint64_t limit_with_versions)
+    : limit_pages_(std::max(limit_bytes / page_bytes, min_pages)),
+      limit_pages_with_versions_(limit_with_versions / page_bytes) {}
 
 void MapCache::make_room(uint64_t wanted_bytes) {
   size_t reprieves = line_.size();

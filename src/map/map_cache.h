@@ -31,8 +31,10 @@ class MapCache {
  public:
   using Place = std::list<InLine>::iterator;
 
-  explicit MapCache(uint64_t limit_bytes);
+  explicit MapCache(uint64_t limit_bytes, uint64_t limit_with_versions = 0);
 
+  // Some map has wide planes, so the second limit holds from now on, if it is higher.
+  void note_versions() { limit_pages_ = std::max(limit_pages_, limit_pages_with_versions_); }
   uint64_t bytes() const { return held_ * page_bytes + bytes_in_line_; }
   bool has_room_to_spare() const { return bytes() < limit_pages_ * 3 / 4 * page_bytes; }
   bool has_room_for_changes() const { return held_ < limit_pages_ / 2; }
@@ -46,7 +48,8 @@ class MapCache {
   void end_hold() { --held_; }
 
  private:
-  const uint64_t limit_pages_;
+  uint64_t limit_pages_;
+  const uint64_t limit_pages_with_versions_;
   uint64_t held_ = 0, bytes_in_line_ = 0;
   std::list<InLine> line_;  // least recently used first
 };

@@ -60,13 +60,21 @@ Result<bool> VersionedIo::add_private_block(LogicalBlock logical) {
     return map_.commit_with_a_ready_block(record_about(Change::map, logical, *zeros)).has_value();
   }
   ASSIGN(const std::optional<Plane> plane, map_.make_room_for_a_version(logical));
-  HeldRegion* region = plane ? context_.pool.source() : nullptr;
-  if (!plane || !region) return false;
+  if (!plane) return false;
   // Over a hole the zeroed block can have every page at once, and a write takes one round trip. An
   // older block with no pages is no hole: a write from before the cut may be about to give it some.
   const bool is_a_hole = guard("pending_write_is_no_hole") ? !may_have_data(logical)
                                                            : !has_data(logical, PageRun::whole());
   const PageRun pages = is_a_hole ? PageRun::whole() : PageRun{};
+  if (pages.is_empty() || !guard("only_a_mask_hides_a_dirty_block")) {
+    if (const auto dirty = context_.pool.take_a_dirty_block()) {
+      reached("version_took_a_dirty_block");
+      map_.open(logical, {*plane, epochs_.current(), pages, dirty->block}, dirty->region);
+      return true;
+    }
+  }
+  HeldRegion* region = context_.pool.source();
+  if (!region) return false;
   map_.open(logical, {*plane, epochs_.current(), pages, region->first_ready()}, region);
   context_.pool.note_taken();
   return true;

@@ -9,6 +9,8 @@ constexpr uint32_t max_claims = 8;
 constexpr Duration candidate_life = 1s;
 constexpr Duration crowded_rest = 60s;
 constexpr uint32_t max_beats_without_reserve = 30;
+constexpr size_t offers_per_search = 4;
+constexpr int beats_to_hear = 2;
 
 }  // namespace
 
@@ -64,11 +66,21 @@ Task<> Claimer::search() {
   ATSFS_ASSERT(!searching_);
   searching_ = true;
   Status status = co_await search_and_judge();
-  if (candidates_.empty() && (!status || heartbeat_.bulletin().hungry)) {
-    (void)co_await session_.sleep(session_.beat_interval() / 4);
+  if (candidates_.empty()) {
+    const Duration rest = rest_after_a_miss(!status || heartbeat_.bulletin().hungry);
+    if (rest > 0s) (void)co_await session_.sleep(rest);
   }
   searching_ = false;
   regions_.changed().notify_all();
+}
+
+// With a large table even a refusal is followed by a rest, since programs may try again at once.
+// Rests vary, or hosts would race for each offer together, and leave it idle between their looks.
+Duration Claimer::rest_after_a_miss(bool is_unsettled) {
+  const Duration usual = session_.beat_interval() / 4;
+  if (session_.geometry().regions <= regions_in_a_glance) return is_unsettled ? usual : 0s;
+  const Duration mean = is_unsettled ? usual : usual / 4;
+  return mean / 2 + mean * int(session_.runtime().random() % 64) / 64;
 }
 
 Task<Status> Claimer::search_and_judge() {
@@ -83,14 +95,25 @@ Task<Status> Claimer::search_and_judge() {
     more_to_come = (is_tidying || may_space_return(registry_, session_.self())) &&
                    guard("no_space_waits_for_frees");
   }
-  CO_ASSIGN(Findings findings, co_await find_candidates());
+  const Outlook outlook = Outlook::of(session_, registry_, heartbeat_.bulletin());
+  Lap lap = std::exchange(lap_, std::nullopt).value_or(Lap{inquiry});
+  CO_ASSIGN(Findings findings, co_await look_at_offers());
+  if (findings.candidates.empty()) {
+    CO_ASSIGN(findings, co_await find_candidates(regions_to_read(outlook, judging)));
+  }
   candidates_ = std::move(findings.candidates);
   candidates_found_at_ = session_.runtime().now();
   if (!candidates_.empty()) co_return ok();
 
   note_crowded();
   if (!judging) co_return ok();
-  if (more_to_come || findings.free_elsewhere) {
+  const bool is_counted_as_full =
+      outlook.is_sure && outlook.free_blocks <= 0 && guard("slots_can_show_a_full_volume");
+  if (is_counted_as_full || findings.passed == session_.geometry().regions) lap.inquiry = inquiry;
+  lap.regions += findings.passed;
+  const bool may_have_space = more_to_come || findings.free_elsewhere;
+  if (may_have_space || (!is_counted_as_full && lap.regions < session_.geometry().regions)) {
+    if (!may_have_space) lap_ = lap;
     set_hungry(true);
     const bool is_a_need = waiters_.count > 0 && guard("hunger_is_a_need");
     if (is_a_need) registry_.need_everyone();
@@ -98,19 +121,59 @@ Task<Status> Claimer::search_and_judge() {
   }
   reached("volume_full");
   set_hungry(false);
-  waiters_.refuse(inquiry, {Code::no_space,
-                            "the volume is full; delete or trim images, or enlarge the LUN and "
-                            "run 'atsfs grow'"});
+  waiters_.refuse(lap.inquiry, {Code::no_space,
+                                "the volume is full; delete or trim images, or enlarge the LUN and "
+                                "run 'atsfs grow'"});
   co_return ok();
 }
 
+// A few at random, since the other hungry hosts are after them too.
+Task<Result<Findings>> Claimer::look_at_offers() {
+  Findings findings;
+  if (!is_crowded()) co_return findings;
+  std::vector<RegionIndex> offers = offered_regions(registry_, session_.geometry());
+  for (size_t looks = 0; looks < offers_per_search && !offers.empty(); ++looks) {
+    std::swap(offers.back(), offers[session_.runtime().random() % offers.size()]);
+    CO_ASSIGN(findings, co_await read_regions(session_, registry_, regions_, offers.back(), 1,
+                                              Lane::metadata));
+    if (!findings.candidates.empty()) break;
+    offers.pop_back();
+  }
+  co_return findings;
+}
+
+uint32_t Claimer::regions_to_read(const Outlook& outlook, bool judging) const {
+  const Geometry& geometry = session_.geometry();
+  if (!outlook.is_scarce || !guard("scarce_space_is_sought_together")) return geometry.regions;
+  uint32_t regions = judging ? regions_in_a_glance : reserve_reach;
+  if (judging && outlook.unowned_blocks > 0 && offered_regions(registry_, geometry).empty()) {
+    // Hosts run out together, so one that has just done so assumes that all have.
+    const bool has_heard =
+        heartbeat_.bulletin().hungry &&
+        heartbeat_.healthy_time() - hungry_since_ >= beats_to_hear * session_.beat_interval();
+    const uint32_t searchers =
+        has_heard ? 1 + hungry_peers(registry_, session_.self()) : std::max(outlook.live_hosts, 1U);
+    regions = std::max(regions, geometry.regions / searchers);
+  }
+  return std::min(regions, geometry.regions);
+}
+
 // Looking for a reserve that is not there costs a MiB of reads, so each miss puts it off longer.
-Task<Result<Findings>> Claimer::find_candidates() {
+Task<Result<Findings>> Claimer::find_candidates(uint32_t regions) {
   const bool seeks_reserve = filler_.reserve().target_blocks() > 0 &&
                              heartbeat_.healthy_time() >= reserve_empty_until_ &&
                              guard("reserve_is_preferred");
-  CO_ASSIGN(Findings findings,
-            co_await search_regions(session_, registry_, regions_, seeks_reserve));
+  const uint32_t total = session_.geometry().regions;
+  const RegionIndex first =
+      resume_at_ ? *resume_at_ : RegionIndex{uint32_t(session_.runtime().random() % total)};
+  CO_ASSIGN(Findings findings, co_await search_regions(session_, registry_, regions_,
+                                                       {first, regions}, seeks_reserve));
+  // Hosts that began anew after each find would leave the richest parts of the table to the last.
+  // And after a long way through plenty, the free regions lie in one run, as after a grow.
+  const bool goes_on =
+      regions < total || (findings.passed >= reserve_reach && findings.passed < total);
+  resume_at_.reset();
+  if (goes_on) resume_at_ = RegionIndex{(first.value + findings.passed) % total};
   if (!seeks_reserve) co_return findings;
   if (!findings.candidates.empty() && findings.candidates.back().is_zeroed) {
     reserve_misses_ = 0;
@@ -122,7 +185,9 @@ Task<Result<Findings>> Claimer::find_candidates() {
 }
 
 void Claimer::set_hungry(bool hungry) {
-  if (!std::exchange(heartbeat_.bulletin().hungry, hungry) && hungry) heartbeat_.announce_soon();
+  if (std::exchange(heartbeat_.bulletin().hungry, hungry) || !hungry) return;
+  hungry_since_ = heartbeat_.healthy_time();
+  heartbeat_.announce_soon();
 }
 
 }  // namespace atsfs

@@ -1,7 +1,12 @@
 // Finds regions for the pool and claims them.
 //
 // It says Code::no_space only after it has seen, since a write began to wait and in this order,
-// slots that promise no more space and a region table with no free block (P7).
+// slots that promise no more space and a region table with no free block (P7). Of a large table a
+// part will do, if those slots count every block as used.
+//
+// While space is scarce, hosts that each read a large table would take the array from guests. So
+// between them they read it about four times a second at most, and only while the slots show free
+// blocks that nobody holds or offers. journal/full-volume.md has the argument.
 #pragma once
 
 #include "space/filler.h"
@@ -29,10 +34,19 @@ class Claimer {
   uint64_t claims_lost() const { return lost_; }
 
  private:
+  // Searches in a row that have found no free block, after slots that promised none.
+  struct Lap {
+    Waiters::Inquiry inquiry;
+    uint64_t regions = 0;
+  };
+
   Task<> claim(Candidate candidate);
   Task<> search();
+  Duration rest_after_a_miss(bool is_unsettled);
   Task<Status> search_and_judge();
-  Task<Result<Findings>> find_candidates();
+  Task<Result<Findings>> look_at_offers();
+  uint32_t regions_to_read(const Outlook& outlook, bool judging) const;
+  Task<Result<Findings>> find_candidates(uint32_t regions);
   void set_hungry(bool hungry);
 
   HostSession& session_;
@@ -44,7 +58,10 @@ class Claimer {
   std::vector<Candidate> candidates_;
   Instant candidates_found_at_;
   Duration crowded_until_{}, reserve_empty_until_{};
-  uint32_t reserve_misses_ = 0;  // in a row
+  uint32_t reserve_misses_ = 0;           // in a row
+  std::optional<RegionIndex> resume_at_;  // else a search starts at random, so hosts rarely meet
+  std::optional<Lap> lap_;
+  Duration hungry_since_{};
   bool searching_ = false;
   uint32_t running_ = 0;
   uint64_t blocks_coming_ = 0, won_ = 0, lost_ = 0;

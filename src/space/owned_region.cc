@@ -51,6 +51,16 @@ Block OwnedRegion::first_ready() const {
          (64 * word + std::countr_zero(ready_.words[word]));
 }
 
+std::optional<Block> OwnedRegion::pass_off_a_dirty_block() {
+  // As in overwrite(): the write to it will not wait for any record.
+  const bool may_be_a_map_block =
+      !journal_.is_written(last_map_free_) && guard("map_block_is_freed_before_reuse");
+  if (idle_dirty_blocks() == 0 || may_be_a_map_block) return std::nullopt;
+  const std::vector<uint32_t> offsets = begin_batch(1);
+  end_batch(offsets, true);
+  return session_.geometry().first_block(index_) + offsets.at(0);
+}
+
 void OwnedRegion::apply(const JournalRecord& record, Sequence end) {
   ATSFS_ASSERT(owned_ && record.region_tenure == tenure_);
   ATSFS_ASSERT(session_.geometry().region_of(record.block) == index_);

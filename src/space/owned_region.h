@@ -2,7 +2,8 @@
 //
 // Invariants:
 // - A block is ready only if a durable zeroing came after anything else that was written to it.
-//   Only an orderly release passes that knowledge on.
+//   Only an orderly release passes that knowledge on. A dirty one passes for ready only in the step
+//   that takes it.
 // - A dirty block is in at most one batch, which is flushed before it ends, even if it failed.
 // - The bitmap reaches the disk only after the journal records that it reflects are durable.
 #pragma once
@@ -31,6 +32,8 @@ class OwnedRegion {
   bool is_used(Block block) const;
 
   Block first_ready() const;
+  // For a version that begins with no pages. Its record must follow before the next wait.
+  std::optional<Block> pass_off_a_dirty_block();
   // The region half of a record that has just been appended.
   void apply(const JournalRecord& record, Sequence end);
 

@@ -24,7 +24,8 @@ Pool::Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regio
       first_in_line_(session.runtime()),
       filler_(session, registry, heartbeat, regions, reserve_bytes),
       claimer_(session, registry, heartbeat, regions, waiters_, filler_),
-      zeroer_(session, regions, waiters_) {}
+      zeroer_(session, regions, waiters_),
+      dirty_stock_(session, registry, heartbeat, regions, depth_.blocks()) {}
 
 void Pool::start() {
   session_.background().spawn(run());
@@ -39,7 +40,8 @@ void Pool::stop() {
 
 Task<Status> Pool::close() {
   stop();
-  while (claimer_.is_running() || zeroer_.is_running() || filler_.holds_a_region()) {
+  while (claimer_.is_running() || zeroer_.is_running() || filler_.holds_a_region() ||
+         dirty_stock_.is_running()) {
     CO_TRY(co_await session_.wait(regions_.changed()));
   }
   for (const auto& [index, region] : regions_.all()) region->pooled = false;
@@ -85,6 +87,22 @@ void Pool::note_taken() {
       (stock_.held > stock_.ready && zeroer_.is_due(stock_.ready, depth_.blocks()))) {
     regions_.changed().notify_all();
   }
+}
+
+// The stock's come first, since taking the others would soon have the reserve claimed.
+std::optional<Pool::DirtyBlock> Pool::take_a_dirty_block() {
+  dirty_stock_.note_wanted();
+  if (!closed_) dirty_stock_.tend(claimer_.is_crowded());
+  for (const bool is_of_the_stock : {true, false}) {
+    for (const auto& [index, region] : regions_.all()) {
+      if (!is_in_pool(*region) || region->stays_dirty != is_of_the_stock) continue;
+      const std::optional<Block> block = region->pass_off_a_dirty_block();
+      if (!block) continue;
+      if (!is_of_the_stock) stock_.held -= stock_.held > 0;
+      return DirtyBlock{region.get(), *block};
+    }
+  }
+  return std::nullopt;
 }
 
 std::unique_ptr<Loan> Pool::lend() {
@@ -158,15 +176,18 @@ Task<Status> Pool::wait_until_free(uint64_t blocks, Duration deadline) {
 Task<> Pool::run() {
   while (!closed_) {
     depth_.decay(heartbeat_.healthy_time());
+    dirty_stock_.tend(claimer_.is_crowded());
+    regions_.withdraw_old_offers();
     take_stock();
     tend_regions();
     if (zeroer_.is_running() && !zeroer_.is_failing() && guard("write_outwaits_zeroing")) {
       was_zeroing_at_ = heartbeat_.healthy_time();
     }
-    heartbeat_.bulletin().held_blocks = stock_.held;
+    heartbeat_.bulletin().held_blocks = stock_.held + stock_.kept_dirty;
     if (waiters_.count > 0 && source()) waiters_.news.notify_all();
     claimer_.top_up(stock_.held, depth_.blocks());
-    if (!co_await session_.wait(regions_.changed(), session_.beat_interval() / 2)) break;
+    const Duration rest = stock_.held > 0 ? least_stay() : session_.beat_interval() / 2;
+    if (!co_await session_.wait(regions_.changed(), rest)) break;
   }
 }
 
@@ -174,7 +195,7 @@ void Pool::take_stock() {
   stock_ = {};
   for (const auto& [index, region] : regions_.all()) {
     if (!is_in_pool(*region)) continue;
-    stock_.held += region->free_blocks();
+    (region->stays_dirty ? stock_.kept_dirty : stock_.held) += region->free_blocks();
     stock_.ready += region->ready_blocks();
   }
 }
@@ -188,9 +209,9 @@ void Pool::tend_regions() {
   for (const auto& [index, region] : regions_.all()) {
     if (!is_in_pool(*region)) continue;
     if (!should_give_back(*region, famine)) {
-      if (region->is_worth_zeroing()) dirty.push_back(region);
+      if (region->is_worth_zeroing() && !region->stays_dirty) dirty.push_back(region);
     } else if (region->is_idle()) {
-      stock_.held -= region->free_blocks();
+      (region->stays_dirty ? stock_.kept_dirty : stock_.held) -= region->free_blocks();
       stock_.ready -= region->ready_blocks();
       leaving.push_back(region);
     }
@@ -206,14 +227,22 @@ void Pool::tend_regions() {
   }
 }
 
+// A region that has only just come must serve its writes first, or it would go round for ever. But
+// the last one must also get round all the hungry hosts within a few heartbeats.
+Duration Pool::least_stay() const {
+  return session_.beat_interval() / 2 / std::max(hungry_peers(registry_, session_.self()), 1);
+}
+
 bool Pool::should_give_back(const HeldRegion& region, bool famine) const {
-  // A region that has only just come must serve its writes first, or it would go round for ever.
-  if (heartbeat_.healthy_time() - region.claimed_at < session_.beat_interval() / 2) return false;
+  const bool may_leave_early = famine && waiters_.count == 0;
+  const Duration stay = may_leave_early ? least_stay() : session_.beat_interval() / 2;
+  if (heartbeat_.healthy_time() - region.claimed_at < stay) return false;
   if (is_wanted_by_peer(registry_, session_.self(), region.index()) ||
       (famine && region.free_blocks() > 0 && waiters_.count == 0)) {
     reached("region_given_back_on_request");
     return true;
   }
+  if (region.stays_dirty) return false;
   // The claimer would only take it again for the writes that wait, and its zeroing would be wasted.
   const uint64_t wanted =
       std::max<uint64_t>(depth_.blocks(), guard("waiters_keep_their_regions") ? waiters_.count : 0);

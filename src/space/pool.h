@@ -4,6 +4,7 @@
 #pragma once
 
 #include "space/claimer.h"
+#include "space/dirty_stock.h"
 #include "space/filler.h"
 #include "space/loan.h"
 #include "space/zeroer.h"
@@ -28,6 +29,12 @@ class Pool {
   // A region with a ready block, or null. The block must be taken before the next wait.
   HeldRegion* source();
   void note_taken();
+  // For a version that begins with no pages, whose record must follow before the next wait.
+  struct DirtyBlock {
+    HeldRegion* region;
+    Block block;
+  };
+  std::optional<DirtyBlock> take_a_dirty_block();
   // For a write of a whole block. Null unless ready blocks are short and a dirty one is at hand.
   std::unique_ptr<Loan> lend();
   bool would_lend() const { return region_to_lend() != nullptr; }
@@ -47,13 +54,14 @@ class Pool {
  private:
   // Free blocks in pooled regions. It only says when to act, so it may lag.
   struct Stock {
-    uint64_t held = 0, ready = 0;
+    uint64_t held = 0, ready = 0, kept_dirty = 0;
   };
 
   RegionPointer region_to_lend() const;
   Task<> run();
   void take_stock();
   void tend_regions();
+  Duration least_stay() const;
   bool should_give_back(const HeldRegion& region, bool famine) const;
   Task<> release(RegionPointer region);
 
@@ -67,6 +75,7 @@ class Pool {
   Filler filler_;
   Claimer claimer_;
   Zeroer zeroer_;
+  DirtyStock dirty_stock_;
   Stock stock_;
   RegionPointer current_;
   Duration was_zeroing_at_{};  // in healthy time

@@ -1,6 +1,7 @@
 #include "space/regions.h"
 
 #include "base/hooks.h"
+#include "space/search.h"
 
 namespace atsfs {
 namespace {
@@ -64,8 +65,27 @@ Task<Status> Regions::release(RegionPointer region, Lane lane) {
   CO_TRY(co_await region->release(lane));
   auto found = held_.find(region->index());
   if (found != held_.end() && found->second == region) held_.erase(found);
+  if (region->free_blocks() > 0) offer(region->index());
   changed_.notify_all();
   co_return ok();
+}
+
+// Hungry hosts would else have to search the whole table for it.
+void Regions::offer(RegionIndex index) {
+  const bool is_worth_it = session_.geometry().regions > regions_in_a_glance &&
+                           is_any_peer_hungry(registry_, session_.self());
+  if (!is_worth_it || !session_.has(Feature::snapshots) || !guard("regions_are_offered")) return;
+  auto& offered = heartbeat_.bulletin().offered;
+  std::shift_right(offered.begin(), offered.end(), 1);
+  offered[0] = index.value + 1;
+  offered_at_ = heartbeat_.healthy_time();
+  heartbeat_.announce_soon();
+}
+
+void Regions::withdraw_old_offers() {
+  if (heartbeat_.healthy_time() - offered_at_ >= session_.beat_interval() / 2) {
+    heartbeat_.bulletin().offered = {};
+  }
 }
 
 Task<Result<RegionPointer>> Regions::borrow(RegionIndex index) {

@@ -16,8 +16,9 @@ struct HeldRegion : OwnedRegion {
 
   enum class Phase { claiming, owned, releasing };
   Phase phase = Phase::claiming;
-  bool pooled = false;  // its free blocks are for allocation; otherwise it is only borrowed
-  uint32_t pins = 0;    // batches and borrowers, which keep it from being released
+  bool pooled = false;       // its free blocks are for allocation; otherwise it is only borrowed
+  bool stays_dirty = false;  // it is pooled, but not zeroed: see dirty_stock.h
+  uint32_t pins = 0;         // batches and borrowers, which keep it from being released
   uint32_t failed_zeroings = 0;  // in the last moment
   Duration claimed_at{};
 
@@ -45,12 +46,14 @@ class Regions {
   Task<Status> give_back(RegionPointer region);
 
   Task<Status> checkpoint();
+  void withdraw_old_offers();
   // Notified when free blocks appear, or a region comes or goes.
   Signal& changed() { return changed_; }
 
  private:
   Task<Result<RegionPointer>> race_for(RegionPointer region);
   Task<> return_space_to_array(HeldRegion& region);
+  void offer(RegionIndex index);
   Task<Status> disown(RegionIndex index);
 
   HostSession& session_;
@@ -60,6 +63,7 @@ class Regions {
   std::map<RegionIndex, RegionPointer> held_;
   Doubts<RegionIndex> doubts_;
   Signal changed_;
+  Duration offered_at_{};  // in healthy time
 };
 
 }  // namespace atsfs

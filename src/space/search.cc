@@ -1,5 +1,7 @@
 #include "space/search.h"
 
+#include <set>
+
 #include "base/hooks.h"
 #include "space/reserve.h"
 
@@ -12,8 +14,8 @@ constexpr size_t max_candidates = 16;
 
 // A host that is past its grace would not take what it asked for, and may be there for long.
 template <typename Predicate>
-bool any_peer_asks(const Registry& registry, Incarnation self, Predicate asks) {
-  return std::ranges::any_of(registry.peers(), [&](const Peer& peer) {
+int peers_that_ask(const Registry& registry, Incarnation self, Predicate asks) {
+  return std::ranges::count_if(registry.peers(), [&](const Peer& peer) {
     return peer.is_live() && peer.slot != self.slot && asks(peer.record.bulletin) &&
            !registry.is_past_its_grace(peer);
   });
@@ -48,14 +50,14 @@ Task<Result<Findings>> read_regions(HostSession& session, const Registry& regist
 }
 
 Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
-                                      const Regions& regions, bool seeks_reserve) {
+                                      const Regions& regions, Reach reach, bool seeks_reserve) {
   const uint32_t total = session.geometry().regions;
   const uint32_t least = seeks_reserve ? reserve_reach : 0;
   Findings findings;
-  RegionIndex next{uint32_t(session.runtime().random() % total)};
+  RegionIndex next = reach.first;
   uint32_t stride = seeks_reserve ? first_read_for_reserve : first_read_regions;
-  for (uint32_t done = 0; done < total && (findings.candidates.empty() || done < least);) {
-    const uint32_t count = std::min({stride, total - done, total - next.value});
+  for (uint32_t done = 0; done < reach.regions && (findings.candidates.empty() || done < least);) {
+    const uint32_t count = std::min({stride, reach.regions - done, total - next.value});
     CO_ASSIGN(const Findings part,
               co_await read_regions(session, registry, regions, next, count, Lane::metadata));
     findings.free_elsewhere |= part.free_elsewhere;
@@ -68,6 +70,7 @@ Task<Result<Findings>> search_regions(HostSession& session, const Registry& regi
       break;
     }
     done += count;
+    if (findings.candidates.empty()) findings.passed = done;
     next = {(next.value + count) % total};
     stride = std::min(seeks_reserve ? 4 * stride : 2 * stride, max_read_regions);
   }
@@ -91,13 +94,48 @@ std::vector<Candidate> reserve_among(std::span<const Candidate> candidates, size
 }
 
 bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index) {
-  return any_peer_asks(registry, self, [&](const Bulletin& bulletin) {
+  auto asks = [&](const Bulletin& bulletin) {
     return std::ranges::count(bulletin.wanted, index) > 0;
-  });
+  };
+  return peers_that_ask(registry, self, asks) > 0;
 }
 
 bool is_any_peer_hungry(const Registry& registry, Incarnation self) {
-  return any_peer_asks(registry, self, [](const Bulletin& bulletin) { return bulletin.hungry; });
+  return hungry_peers(registry, self) > 0;
+}
+
+int hungry_peers(const Registry& registry, Incarnation self) {
+  return peers_that_ask(registry, self, std::mem_fn(&Bulletin::hungry));
+}
+
+std::vector<RegionIndex> offered_regions(const Registry& registry, const Geometry& geometry) {
+  std::set<RegionIndex> offered;
+  for (const Peer& peer : registry.peers()) {
+    if (!peer.is_live() || registry.is_past_its_grace(peer)) continue;
+    for (const uint32_t offer : peer.record.bulletin.offered) {
+      if (offer > 0 && offer <= geometry.regions) offered.insert({offer - 1});
+    }
+  }
+  return {offered.begin(), offered.end()};
+}
+
+Outlook Outlook::of(const HostSession& session, const Registry& registry, const Bulletin& own) {
+  constexpr int64_t regions_for_each_host = 4;
+  const Geometry& geometry = session.geometry();
+  Outlook outlook;
+  outlook.free_blocks =
+      int64_t(geometry.data_blocks() - used_blocks(registry, session.self(), own));
+  outlook.unowned_blocks = outlook.free_blocks;
+  for (const Peer& peer : registry.peers()) {
+    outlook.is_sure &= peer.intact;
+    if (!peer.is_live()) continue;
+    ++outlook.live_hosts;
+    const Bulletin& bulletin = peer.slot == session.self().slot ? own : peer.record.bulletin;
+    outlook.unowned_blocks -= int64_t(bulletin.held_blocks);
+  }
+  outlook.is_scarce =
+      outlook.unowned_blocks < regions_for_each_host * outlook.live_hosts * geometry.region_blocks;
+  return outlook;
 }
 
 bool is_space_being_freed(const Registry& registry, Incarnation self) {

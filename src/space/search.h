@@ -1,5 +1,5 @@
-// Looks through the region table for free blocks. Each search starts at a random place, so hosts
-// rarely meet, and reads more at a time the longer it finds nothing.
+// Looks through the region table for free blocks. A search reads more at a time the longer it finds
+// nothing.
 #pragma once
 
 #include "space/regions.h"
@@ -14,13 +14,32 @@ struct Candidate {
 };
 
 struct Findings {
-  std::vector<Candidate> candidates;  // best last. None means that the whole table was read.
+  std::vector<Candidate> candidates;  // best last. None means that the whole reach was read.
   bool free_elsewhere = false;        // a region that we cannot have may have free blocks
+  uint32_t passed = 0;  // regions before the last read of a search, or all if it found nothing
+};
+
+// So many cost no more to read than the slots do.
+inline constexpr uint32_t regions_in_a_glance = 128;
+
+struct Reach {
+  RegionIndex first;
+  uint32_t regions = 0;  // they wrap round
+};
+
+// What the slots' counts say of the region table. They lag by a heartbeat or two.
+struct Outlook {
+  int64_t free_blocks = 0, unowned_blocks = 0;
+  uint32_t live_hosts = 0;
+  bool is_scarce = false;  // searches of several hosts would compete for the last regions
+  bool is_sure = true;     // every slot could be read
+
+  static Outlook of(const HostSession& session, const Registry& registry, const Bulletin& own);
 };
 
 // If it `seeks_reserve`, it looks some way past the first dirty regions for zeroed ones.
 Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
-                                      const Regions& regions, bool seeks_reserve);
+                                      const Regions& regions, Reach reach, bool seeks_reserve);
 // Every candidate in one part of the table, in the table's order.
 Task<Result<Findings>> read_regions(HostSession& session, const Registry& registry,
                                     const Regions& regions, RegionIndex first, uint32_t count,
@@ -31,6 +50,8 @@ std::vector<Candidate> reserve_among(std::span<const Candidate> candidates, size
 // What the slots say.
 bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index);
 bool is_any_peer_hungry(const Registry& registry, Incarnation self);
+int hungry_peers(const Registry& registry, Incarnation self);
+std::vector<RegionIndex> offered_regions(const Registry& registry, const Geometry& geometry);
 // Some host is freeing blocks, or has ended in a way that may yet free some.
 bool is_space_being_freed(const Registry& registry, Incarnation self);
 // That, or one is past its grace: its slot does not tell whether it has deleted files open, which

@@ -30,10 +30,11 @@ constexpr uint64_t ticks_between_superblocks = 4;
 constexpr size_t longest_path_shown = 4096;
 constexpr Duration tidying_before_unmount = 3s;
 
-// A host with workers changes more leaves in a second, and its first writes stop at half of this.
+// A host with workers changes more leaves in a second, and its first writes stop at half of the
+// plain limit. 125 images with 16 snapshots each have up to 140 MiB of wide leaves.
 MapCache map_cache(const MountOptions& options, const Device& device) {
   if (options.map_cache_bytes != 0) return MapCache(options.map_cache_bytes);
-  return MapCache(24 * MiB + device.workers() * 4 * MiB);
+  return MapCache(24 * MiB + device.workers() * 4 * MiB, 256 * MiB);
 }
 
 }  // namespace

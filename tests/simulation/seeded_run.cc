@@ -94,6 +94,7 @@ ClusterOptions draw_cluster(uint64_t seed, Dice& dice, bool is_tight) {
   if (has_reserve(seed) && is_affordable)
     options.mount.reserve_bytes =
         dice.spread(1, std::max<uint64_t>(256 / region_blocks, 1)) * format.region_bytes;
+  options.is_poisoned = has_snapshots(seed);
   options.mount.fills_its_journal = seed % 10'000'000 >= 9'000'000;
   if (has_bad_sectors(seed)) {
     options.mount.mends = true;

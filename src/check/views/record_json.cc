@@ -111,7 +111,7 @@ struct Render {
     return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),       FIELD(held_blocks),
             FIELD(pending_frees), FIELD(tidying),      FIELD(hungry),     FIELD(wanted),
             FIELD(overdue_beats), FIELD(handed_off),   FIELD(filled_end), FIELD(call),
-            FIELD(answer)};
+            FIELD(answer),        FIELD(offered)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),    FIELD(key),

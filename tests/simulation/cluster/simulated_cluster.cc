@@ -54,6 +54,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
   array_.intercept([this](const san::CommandView& command) {
     Life* sender = sender_of(command.session, command.nexus);
     if (sender) require_whole_pages(*sender, command);
+    if (sender && options_.is_poisoned) poison_before(command);
     return sender && intercept ? intercept(*sender, command) : san::Treatment{};
   });
   format();
@@ -68,6 +69,23 @@ SimulatedCluster::~SimulatedCluster() {
   require(all_over, "progress", "a host that was stopped never ended");
   for (auto& device : tools_) run(device->close());
   run_for(1ms);
+}
+
+// Only when a block is first read or written, since poison everywhere would take gigabytes. Every
+// byte has its top bit set, or the faults would take it for metadata.
+void SimulatedCluster::poison_before(const san::CommandView& command) {
+  using enum san::Operation;
+  static const Bytes poison(block_bytes, 0xDB);
+  for (const san::SectorRange range : command.ranges) {
+    const bool shows_it =
+        (command.operation == read || command.operation == write) && range.count < block_sectors;
+    for (uint64_t block = range.first / block_sectors; block * block_sectors < range.end();
+         ++block) {
+      if (block < geometry_.first_data_block.value || command.operation == flush) break;
+      if (!touched_blocks_.insert(block).second || !shows_it) continue;
+      world_.schedule(0s, [=, this] { array_.poke({block * block_sectors}, poison); });
+    }
+  }
 }
 
 void SimulatedCluster::format() {

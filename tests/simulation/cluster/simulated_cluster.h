@@ -11,6 +11,7 @@
 
 #include <deque>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "tests/simulation/checkers/fence_watcher.h"
 #include "tests/simulation/checkers/trace.h"
@@ -29,6 +30,8 @@ struct ClusterOptions {
   bool refuses_sessions = false;  // the array admits the names of only some extra ones
   bool mount_all = true;
   bool qualified = true;  // if the array's preemption drains, the volume says so
+  // Each data block holds a stranger's bytes until it is zeroed or written.
+  bool is_poisoned = false;
   san::Options array{.bytes = 4 * GiB,
                      .fabric_delay{10us, 50us},
                      .service_delay{50us, 200us},
@@ -90,6 +93,7 @@ class SimulatedCluster {
   void format();
   Status wait_for_mount(Life& life);
   Life* sender_of(san::SessionId session, const san::Nexus& nexus);
+  void poison_before(const san::CommandView& command);
   void observe(const san::AuditEvent& event);
 
   ClusterOptions options_;
@@ -101,6 +105,7 @@ class SimulatedCluster {
   FenceWatcher fence_watcher_{array_, geometry_, timeline_};
   uint64_t fingerprint_ = 0;
   std::set<Sector> destroyed_;
+  std::unordered_set<uint64_t> touched_blocks_;
 
   std::deque<Machine> machines_;
   std::deque<Life> lives_;

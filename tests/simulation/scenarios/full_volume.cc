@@ -1,0 +1,128 @@
+// A large volume fills under 120 hosts. They must not take the array from guests by searching it.
+#include "layout/region.h"
+#include "tests/simulation/scenarios.h"
+#include "tests/simulation/stage.h"
+
+namespace atsfs::sim {
+namespace {
+
+constexpr size_t hosts = 120;
+constexpr uint32_t regions = 256 * 1024;  // as for 256 TiB
+
+ClusterOptions large_site(uint64_t seed, uint32_t region_blocks) {
+  ClusterOptions options = small_cluster(seed, hosts);
+  options.mount_all = options.array.volatile_cache = false;
+  options.array = san::limited_array(options.array);
+  options.format.grace = default_grace;
+  options.format.stale_window = default_stale_window;
+  options.format.region_bytes = region_blocks * block_bytes;
+  options.format.max_hosts = options.format.max_files = max_host_slots;
+  options.mount.reserve_bytes = 0;
+  fit_array(options, regions);
+  return options;
+}
+
+// The blocks that it marks as used belong to no file, so there can be no check at its end.
+class FullSite : public Stage {
+ public:
+  FullSite(uint64_t seed, uint32_t region_blocks, uint32_t free_regions)
+      : Stage(large_site(seed, region_blocks)) {
+    referee.note_scarcity();
+    use_all_but(free_regions);
+    require(cluster.mount_all().has_value(), "progress", "a mount failed");
+    for (size_t host = 0; host < hosts; ++host) {
+      images_.push_back(&create(host, fmt::format("image{}", host)));
+      must(images_.back()->truncate(direct_entries * block_bytes));
+    }
+    cluster.run_for(5s);
+    cluster.intercept = [this](Life&, const san::CommandView& command) {
+      const uint64_t table = cluster.geometry().region({}).value;
+      if (command.operation == san::Operation::read && command.ranges[0].first - table < regions) {
+        regions_read_ += command.ranges[0].count;
+      }
+      return san::Treatment{};
+    };
+  }
+
+  // Each host writes to so many new blocks, or until it is refused. Returns how many all got.
+  uint64_t grow(uint64_t blocks) {
+    regions_read_ = written_ = 0;
+    longest_wait_ = 0s;
+    std::vector<const std::optional<Status>*> outcomes;
+    outcomes.reserve(hosts);
+    for (CheckedFile* image : images_) outcomes.push_back(&begin(grow(*image, blocks)));
+    wait_until([&] { return std::ranges::all_of(outcomes, &std::optional<Status>::has_value); },
+               "every host has space or ENOSPC");
+    next_block_ += blocks;
+    trace("{} blocks; the longest wait took {}; the table was read {:.2f} times", written_,
+          format_duration(longest_wait_), double(regions_read_) / regions);
+    return written_;
+  }
+
+  void require_at_most(double tables) const {
+    require(regions_read_ <= tables * regions, "P9", "the region table was read {:.2f} times",
+            double(regions_read_) / regions);
+    require(longest_wait_ < 10s, "P7", "a write waited {}", format_duration(longest_wait_));
+  }
+
+ private:
+  template <typename Record, typename Change>
+  void amend(Sector address, Change change) {
+    SectorBytes bytes;
+    cluster.array().peek(address, bytes);
+    auto [record, stamp] = decode<Record>(bytes, cluster.geometry(), address).value();
+    change(record);
+    encode(record, cluster.geometry(), address, stamp, bytes);
+    cluster.array().poke(address, bytes);
+  }
+
+  void use_all_but(uint32_t free_regions) {
+    const Geometry& geometry = cluster.geometry();
+    std::set<RegionIndex> spared;
+    while (spared.size() < free_regions)
+      spared.insert({uint32_t(cluster.world().random() % regions)});
+    BlockBitmap all;
+    for (uint32_t offset = 0; offset < geometry.region_blocks; ++offset) all.set(offset, true);
+    for (RegionIndex index; index.value < geometry.regions; ++index) {
+      if (spared.contains(index)) continue;
+      amend<RegionRecord>(geometry.region(index), [&](RegionRecord& region) { region.used = all; });
+    }
+    amend<SlotRecord>(geometry.slot({}), [&](SlotRecord& slot) {
+      slot.bulletin.used = slot.bulletin.used_at_tail =
+          int64_t(geometry.regions - free_regions) * geometry.region_blocks;
+    });
+  }
+
+  Task<Status> grow(CheckedFile& image, uint64_t blocks) {
+    for (uint64_t block = next_block_, end = block + blocks; block < end; ++block, ++written_) {
+      const Duration began = cluster.world().elapsed();
+      const Status status = co_await image.write(block * block_bytes, page_bytes);
+      longest_wait_ = std::max(longest_wait_, cluster.world().elapsed() - began);
+      require(status || failed_with(status, Code::no_space), "P7", "a write got no answer");
+      CO_TRY(status);
+    }
+    co_return ok();
+  }
+
+  std::vector<CheckedFile*> images_;
+  uint64_t regions_read_ = 0, written_ = 0, next_block_ = 0;
+  Duration longest_wait_{};
+};
+
+SCENARIO(a_large_volume_fills_to_its_last_block_and_then_says_so) {
+  constexpr uint32_t region_blocks = 4, free_regions = 300;
+  FullSite site(seed, region_blocks, free_regions);
+  require(site.grow(100) == region_blocks * free_regions, "P7", "ENOSPC came too soon");
+  site.require_at_most(16);
+  require(site.grow(1) == 0, "P2", "a full volume had space");
+  site.require_at_most(0.25);
+}
+
+SCENARIO(the_last_region_gets_round_all_hungry_hosts) {
+  FullSite site(seed, 256, 1);
+  require(site.grow(1) == hosts, "P7", "ENOSPC came too soon");
+  site.require_at_most(16);
+}
+
+}  // namespace
+}  // namespace atsfs::sim
