@@ -27,6 +27,7 @@ import scenarios_image
 import scenarios_kernel
 import scenarios_neighbours
 import scenarios_reserve
+import scenarios_snapshots
 import scenarios_tails
 from contest import Contest
 from older_programs import built_from
@@ -72,6 +73,10 @@ SCENARIOS = {
     "trim": (scenarios_tails.trim, FRONT_ENDS, LATENCIES),
     "fleet-trim": (scenarios_freeing.fleet_trim, ["fuse"], LATENCIES),
     "mass-delete": (scenarios_freeing.mass_delete, ["fuse"], LATENCIES),
+    "storm-snapshots": (scenarios_snapshots.storm_snapshots, FRONT_ENDS, LATENCIES),
+    "many-snapshots": (scenarios_snapshots.many_snapshots, FRONT_ENDS, LATENCIES),
+    "night": (scenarios_snapshots.night, FRONT_ENDS, LATENCIES),
+    "volume-fills": (scenarios_snapshots.volume_fills, ["fuse"], LATENCIES),
     "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),
     "first-use": (scenarios_reserve.first_use, ["fuse"], LATENCIES),
     "while-filling": (scenarios_reserve.while_filling, ["fuse"], LATENCIES),

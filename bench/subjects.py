@@ -43,6 +43,7 @@ class Setting:
     peculiar: dict = field(default_factory=dict)  # by host: changes to its images' plans
     daemons: int | None = None  # atsfs only: the guests of any further "hosts" are on the first
     cold_maps: bool = False  # atsfs only: whenever guests start, their images are new to the host
+    allocated: bool = False  # atsfs only: the fresh blocks are no holes
     sequential: bool = False
     percent_full: int = 0  # atsfs only: the volume is aged, and the images are among its old ones
     grace: str = "15s"
@@ -66,8 +67,8 @@ def cpu_seconds(pid):
     return time.clock_gettime(~pid << 3 | 2)  # the clock that clock_getcpuclockid(3) names
 
 
-def in_parallel(work, items):
-    with ThreadPoolExecutor(max_workers=64) as pool:
+def in_parallel(work, items, threads=64):
+    with ThreadPoolExecutor(max_workers=threads) as pool:
         return list(pool.map(work, items))
 
 
@@ -331,6 +332,10 @@ class Atsfs(Subject):
             return self.provide_cold_image(host, number)
         image = image_name(number)
         self.lengthen(image, host, self.setting.image_bytes)  # in case its holes are too few
+        if self.setting.allocated:
+            with open(self.path(image, host), "r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, self.setting.image_bytes)
+            return {"address": self.offer(image, host)}
         return {"address": self.offer(image, host), "holes_of": str(self.path(image, host))}
 
     def provide_cold_image(self, host, number):

@@ -180,6 +180,15 @@ TARGETS = [
     rate("fleet-trim", "Every host trims: MiB freed a second", "freed_mib_per_s"),
     cost("mass-delete", "1,000 images are deleted: guests' p99 ms", "p99_ms", "calm_p99_ms", 2),
     rate("mass-delete", "MiB freed a second, for 25 TiB in two hours", "freed_mib_per_s", bound=3641),
+    cost("storm-snapshots", "The number just after a snapshot, p99 ms", "p99_ms", "thick", 1.25),
+    cost("storm-snapshots", "The number just after a snapshot, p99 ms", "p99_ms", "qcow2", 0.5),
+    cost("storm-snapshots", "Blocks zeroed meanwhile", "blocks_zeroed"),
+    rate("many-snapshots", "Under 32 snapshots, reads/s", "reads", "plain_reads", 0.9),
+    rate("many-snapshots", "Under 32 snapshots, overwrites/s", "overwrites", "plain_overwrites", 0.9),
+    cost("night", "Snapshot, send and delete everywhere: guests' p99 ms", "p99_ms", "calm_p99_ms", 1.5),
+    cost("night", "Until the space is back, s", "space_back_s", bound=120),
+    cost("volume-fills", "The volume fills: the longest wait for space or ENOSPC, s", "longest_s", bound=10),
+    cost("volume-fills", "Overwrites meanwhile, p99 ms", "p99_ms", "calm_p99_ms", 2),
     cost("trim", "Trim of 4 GiB with 100 blocks, ms", "ms_4g_100"),
     *(
         cost("trim", f"Trim of 4 TiB with {blocks} blocks, ms", f"ms_4t_{blocks}")

@@ -20,6 +20,7 @@ def run_benchmark(*arguments):
     [
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
         "fleet-trim,mass-delete",
+        "storm-snapshots,many-snapshots,night,volume-fills",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "host,storm-cold,storm-volatile,checkpoints",
         # It offers half of the rate that it has just reached, so its share of the cores must not change.
