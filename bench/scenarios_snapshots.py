@@ -61,14 +61,15 @@ def many_snapshots(contest: Contest) -> None:
     with contest.subjects(OUR_SNAPSHOTS, images=2, working_blocks=blocks, pages_per_working_block=64) as subjects:
         for subject in subjects:
 
-            def rate(image: int, kind: str, **more: int) -> float:
-                stream = {"images": [image], "depth": 32, kind: 1, **more}
+            def rate(image: int, kind: str) -> float:
+                stream = {"images": [image], "depth": 32, kind: 1}
                 return float(contest.measure(subject, {0: {kind: stream}}, seconds).traffic[kind].rate())
 
             # Nearly every MiB gets a version in each epoch, so all 32 planes are in use.
-            for contest.round in range(32):
-                snapshot(subject, "create", images_of(subject, 0)[1:], f"s{contest.round}")
-                rate(1, "overwrites", limit=3 * blocks)
+            day = {"day": {"images": [1], "depth": 32, "overwrites": 1, "limit": 3 * blocks}}
+            for number in range(32):
+                snapshot(subject, "create", images_of(subject, 0)[1:], f"s{number}")
+                subject.crowd.run({0: day}, 60, seed=100 + number)
             # Reads come first, while the pages lie in all those versions.
             for kind in ("reads", "overwrites"):
                 rate(1, kind)

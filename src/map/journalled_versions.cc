@@ -3,6 +3,25 @@
 #include "map/journalled_map.h"
 
 namespace atsfs {
+namespace {
+
+// In no order, though higher planes, which come first, tend to have newer versions. False if a page
+// has to be loaded.
+bool visit_versions(JournalledMap& map, ThreadId thread, LogicalBlock logical, MapEntry base,
+                    auto visit) {
+  const Unpublished& unpublished = map.unpublished();
+  for (Plane plane = std::max(Plane{map.root().planes}, unpublished.last_plane()); plane != Plane{};
+       --plane.value) {
+    std::optional<WideEntry> wide = map.wide_entry(thread, plane, logical);
+    if (!wide) return false;
+    if (plane <= unpublished.last_plane()) wide = unpublished.over(plane, logical, *wide);
+    if (wide->epoch != Epoch{}) visit(Version{*wide, plane});
+  }
+  if (base.is_live()) visit(Version::in_plane_0(base));
+  return true;
+}
+
+}  // namespace
 
 std::optional<Versions> JournalledMap::versions(ThreadId thread, LogicalBlock logical) {
   const auto lock = lock_for(thread);
@@ -20,14 +39,24 @@ std::optional<std::vector<PageSource>> JournalledMap::sources(ThreadId thread, L
 std::optional<Location> JournalledMap::locate_in_versions(ThreadId thread, Intent intent,
                                                           LogicalBlock logical, PageRun pages) {
   using enum Location::Kind;
-  const std::optional<Versions> found = find_versions(thread, logical);
-  if (!found || !epochs().is_loaded()) return Location{needs_core};
+  const std::optional<MapEntry> base = entry_with_unpublished(thread, logical);
+  if (!base || !epochs().is_loaded()) return Location{needs_core};
+  // Every request comes here, so it makes no list. A read minds only versions with a page of its
+  // own.
+  const Sight& sight = epochs().images_sight();
+  const PageMask wanted = PageMask::of(pages);
+  std::optional<Version> newest;
+  const bool is_loaded = visit_versions(*this, thread, logical, *base, [&](const Version& version) {
+    if (newest && newest->epoch > version.epoch) return;
+    if (intent == Intent::read && (version.mask & wanted).is_empty()) return;
+    if (sight.has(version.epoch)) newest = version;
+  });
+  if (!is_loaded) return Location{needs_core};
   if (intent == Intent::read) {
-    const std::vector<PageSource> runs = resolve(*found, epochs().images_sight(), pages);
-    if (runs.size() != 1) return Location{scattered};
-    return Location{runs[0].kind == PageSource::Kind::block ? block : hole, runs[0].block};
+    if (newest && !newest->mask.has(pages)) return Location{scattered};
+    return newest && newest->entry.is_live() ? Location{block, newest->entry.block()}
+                                             : Location{hole};
   }
-  const Version* newest = newest_seen(*found, epochs().images_sight());
   const Epoch epoch = newest ? newest->epoch : Epoch{};
   if (!epochs().is_private(epoch)) return Location{needs_version};
   if (epoch == Epoch{}) return std::nullopt;
@@ -43,15 +72,9 @@ std::optional<Versions> JournalledMap::find_versions(ThreadId thread, LogicalBlo
   const std::optional<MapEntry> base = entry_with_unpublished(thread, logical);
   if (!base) return std::nullopt;
   Versions found;
-  const Plane last = std::max(Plane{root().planes}, unpublished_.last_plane());
-  for (Plane plane{1}; plane <= last; ++plane) {
-    const std::optional<WideEntry> published = wide_entry(thread, plane, logical);
-    if (!published) return std::nullopt;
-    const WideEntry wide = unpublished_.over(plane, logical, *published);
-    if (!wide.is_empty()) found.push_back({wide, plane});
-  }
+  auto add = [&](const Version& version) { found.push_back(version); };
+  if (!visit_versions(*this, thread, logical, *base, add)) return std::nullopt;
   std::ranges::sort(found, std::greater(), &Version::epoch);
-  if (base->is_live()) found.push_back(Version::in_plane_0(*base));
   return found;
 }
 

@@ -309,7 +309,7 @@ Action define(CLI::App& app) {
                  "The mount's type is fuse.SUBTYPE. libvirt takes glusterfs for shared (atsfs)")
       ->check(CLI::IsMember({"atsfs", "glusterfs"}));
   add_size_option(app, "--map-cache", options->mount.map_cache_bytes,
-                  "Memory for block maps (24M, and 4M for each worker)");
+                  "Memory for block maps (24M and 4M for each worker; 256M with snapshots)");
   add_size_option(app, "--waiting-memory", options->waiting_bytes,
                   "For writes on the mount that wait for space or a peer (a sixteenth of memory)")
       ->check([](const std::string& text) {

@@ -39,13 +39,17 @@ class FullSite : public Stage {
       const uint64_t table = cluster.geometry().region({}).value;
       if (command.operation == san::Operation::read && command.ranges[0].first - table < regions) {
         regions_read_ += command.ranges[0].count;
+        require(regions_read_ <= most_tables_ * regions, "P9",
+                "the region table was read over {} times", most_tables_);
       }
       return san::Treatment{};
     };
   }
 
-  // Each host writes to so many new blocks, or until it is refused. Returns how many all got.
-  uint64_t grow(uint64_t blocks) {
+  // Each host writes to so many new blocks, or until it is refused, and all of them together may
+  // read the region table so often. Returns how many blocks they got.
+  uint64_t grow(uint64_t blocks, double most_tables) {
+    most_tables_ = most_tables;
     regions_read_ = written_ = 0;
     longest_wait_ = 0s;
     std::vector<const std::optional<Status>*> outcomes;
@@ -56,13 +60,8 @@ class FullSite : public Stage {
     next_block_ += blocks;
     trace("{} blocks; the longest wait took {}; the table was read {:.2f} times", written_,
           format_duration(longest_wait_), double(regions_read_) / regions);
-    return written_;
-  }
-
-  void require_at_most(double tables) const {
-    require(regions_read_ <= tables * regions, "P9", "the region table was read {:.2f} times",
-            double(regions_read_) / regions);
     require(longest_wait_ < 10s, "P7", "a write waited {}", format_duration(longest_wait_));
+    return written_;
   }
 
  private:
@@ -106,22 +105,20 @@ class FullSite : public Stage {
 
   std::vector<CheckedFile*> images_;
   uint64_t regions_read_ = 0, written_ = 0, next_block_ = 0;
+  double most_tables_ = 0;
   Duration longest_wait_{};
 };
 
 SCENARIO(a_large_volume_fills_to_its_last_block_and_then_says_so) {
   constexpr uint32_t region_blocks = 4, free_regions = 300;
   FullSite site(seed, region_blocks, free_regions);
-  require(site.grow(100) == region_blocks * free_regions, "P7", "ENOSPC came too soon");
-  site.require_at_most(16);
-  require(site.grow(1) == 0, "P2", "a full volume had space");
-  site.require_at_most(0.25);
+  require(site.grow(100, 16) == region_blocks * free_regions, "P7", "ENOSPC came too soon");
+  require(site.grow(1, 0.25) == 0, "P2", "a full volume had space");
 }
 
 SCENARIO(the_last_region_gets_round_all_hungry_hosts) {
   FullSite site(seed, 256, 1);
-  require(site.grow(1) == hosts, "P7", "ENOSPC came too soon");
-  site.require_at_most(16);
+  require(site.grow(1, 4) == hosts, "P7", "ENOSPC came too soon");
 }
 
 }  // namespace
