@@ -40,6 +40,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A verdict binds the guest](binding-the-guest.md)
 - [Filling the journals](filled-journals.md)
 - [Snapshots: several versions of a MiB](snapshots.md)
+- [The collector](collector.md)
+- [Searching a full volume](full-volume.md)
 - [Reading snapshots, and backups](backups.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
 - [Tickets: one rule for stale guests](tickets.md)

@@ -418,7 +418,12 @@ Task<Status> LeaseHolder::withdraw_as_writer() {
   // A map that could not be read may need it too.
   const bool tidy_due =
       deleted || needs_tidying(content_->root()) || condition_ == Condition::unreadable;
-  if (was_in_use && tidy_due) context_.tidy_queue.add(id_, deleted ? 0s : tidy_delay_after_release);
+  // A sweep, and other hosts' tidiers, leave a file to its holder, who may have come for a
+  // snapshot.
+  const bool lacks_a_job =
+      !context_.tidy_queue.jobs().contains(id_) && guard("any_holder_sees_to_tidying");
+  if (tidy_due && (was_in_use || lacks_a_job))
+    context_.tidy_queue.add(id_, deleted ? 0s : tidy_delay_after_release);
   // Only a foreground writer has kept the others out, and so may stay on as a reader.
   const bool stay_reader = (was_in_use || lease_.is_reader()) && needs_reader();
   const Lease::Amendment tickets = [this](LeaseRecord& next) {

@@ -3,6 +3,7 @@
 #include "tests/simulation/garbage.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/scenarios/snapshot_stage.h"
+#include "volume/snapshots.h"
 
 namespace atsfs::sim {
 namespace {
@@ -271,6 +272,23 @@ SCENARIO(a_migration_waits_for_no_collection_and_its_target_goes_on_with_it) {
   const Duration calm = migrate(*target, 0).second;
   require(under_way <= calm + 8 * round_trip, "P9", "a migration took {}, and not {}",
           format_duration(under_way), format_duration(calm));
+  stage.finish({});
+}
+
+// No host knows of the collection, as when a sweep has passed the file by because of that very
+// turn.
+SCENARIO(a_turn_for_a_snapshot_takes_on_the_collection_that_it_finds) {
+  const WithSnapshots feature;
+  CollectorStage stage(two_hosts(seed));
+  TidyQueue& queue = stage.image.handle().image().context().tidy_queue;
+  const FileId image = stage.image.id();
+  stage.remove_and_hold_the_fill(20ms);
+  stage.close(stage.image);
+  stage.cluster.run_for(100ms);
+  require(!queue.jobs().at(image).running, "progress", "the collection went on too soon");
+  queue.jobs().erase(image);
+  stage.must(stage.cluster.volume(1).snapshots().create({image}, "next"));
+  stage.await_collection();
   stage.finish({});
 }
 
