@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options, the numbers where there are any, and
 the wrong guesses. Each begins with its result and whether that still holds. The rest describes the day
 on which it was written; docs/ describes the present. "Trap 3" is a row of [the table of traps](../docs/testing.md#traps),
-and P1 to P12 are [the promises](../docs/reference.md); P11 is kept for snapshots.
+and P1 to P12 are [the promises](../docs/reference.md).
 "The number" is the p99 of a first write and fsync while 40 hosts grow.
 A `.patch` is a design that was built and lost, against the commit that its entry names.
 
@@ -43,6 +43,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The collector](collector.md)
 - [Searching a full volume](full-volume.md)
 - [Reading snapshots, and backups](backups.md)
+- [Commands for snapshots: from any host, and safe to repeat](snapshot-commands.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
 - [Tickets: one rule for stale guests](tickets.md)
 - [Freeing has a pace, and shares its visits](freeing-pace.md)

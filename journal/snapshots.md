@@ -21,8 +21,7 @@ snapshot is a name for an epoch. [docs/format.md](../docs/format.md#versions) ha
 | First write to a page | writes the page, and then one journal record |
 | Changed blocks | takes the union of some masks |
 
-Built so far: the format, the pure functions, planes, reads and writes through versions, and the table's writer. Not built:
-the collector that gives space back, clones, and every command. So the feature is not released, and only tests turn it on.
+[snapshot-commands.md](snapshot-commands.md) says how a command reaches the holder. Clones and the early answer are not built.
 
 ## Other designs
 
@@ -111,16 +110,15 @@ mask is still empty, and the new version would hide it.
 
 ## What the next parts can call
 
-Tests turn the feature on with `know_unreleased()` (layout/newer_version.h) or `sim::WithSnapshots`. Real processes have no switch yet.
-
 | Header | What it has |
 |---|---|
 | layout/sight.h | `Sight`, `Viewers::of`, `first_private_epoch`, `drop_dead_branches`, `close_gaps`. For a deleted template, reset `Viewers::image`. |
 | layout/versions.h | `resolve`, `sees_a_block`, `changes_between` (diff, send), `judge_version` (collector; also "what deleting would free") |
 | layout/snapshot_table.h, snapshot_request.h | the table, `check_snapshot_name`, `SnapshotRow::identity` (for `receive`), `encode_request`, `decode_request`, `fail_with`. A request names at most 32 files. |
+| volume/snapshots.h | every command, from any host. The requests `make_clonable` and `flatten` have numbers, and `SnapshotWorker` refuses them. |
 | map/snapshots.h | `take_snapshots(files, name, request)`, `remove_snapshot`, `roll_back`. The caller holds a Pass for each file. The first two need no `touch`. |
 | map/epochs.h (`map.epochs()`) | `table()`, `viewers()` (with cuts and failed writes), `take_turn()`, `write(table)` for any other change: clonable, closing, `close_gaps`. Call `map.settle_table()` first. |
-| map/content.h | `read_snapshot`, `seek_snapshot`, `outwait_earlier_requests` |
+| map/content.h | `outwait_earlier_requests` |
 | map/journalled_map.h | `load_index`, `skip_holes`, `skip_absent_wide_leaves`, `versions`, `make_room_for_a_version`, `open`, `own`, `drop` (false if the version has changed), `record_about`, `commit_with_a_ready_block` |
 | map/versioned_io.h (`content.versioned()`) | for a fill: `is_reserved`, `reserve(logical, pages, target)`, `finish`. A fill must share the range lock, which is private to Content. |
 | tests/simulation | `PlaneDriver` (scripts of steps), `CheckedSnapshots` (checked against the file's history), seeds from 90,000,001 |
@@ -130,10 +128,7 @@ a wide `discard` is of one entry; `drop` leaves discarded blocks to the tidier, 
 
 ## Not built
 
-- **Reaching it:** the Volume's API, with its leases (a background turn for a stopped image; for a rollback, refusing other users and emptying the tickets), and the protocol of requests.
-- **Freeing:** the collector. `collection_due` is set, but nothing reads it: add it and `is_flattening` to `needs_tidying` with the collector. Before a `drop`: publish, raise, `outwait_earlier_requests`, and skip a reserved MiB. `drop` has no `check_used`. `mapped_end` never falls in a file with versions. A new snapshot is refused at 240 planes while `collection_due`.
-- **Clones:** a root with an origin gives `Code::unsupported` (`Epochs::load`). To lift that, teach the origin to `read_scattered`, `locate_in_versions`, `may_have_data`, `has_data`, `seek`, `skip_holes` and every bound by `mapped_end`. Deleting a file discards all its snapshots, even clonable ones. `check` and the repair know nothing of origins. clone.pml and early_answer.pml are not in spec/.
-- **Speed:** versions take zeroed blocks, not dirty ones, so no test poisons blocks yet. The map cache has its old size. A worker declines a first write that spans two MiB. Replay loads wide leaves one run at a time. Nothing is timed on real processes, and TSan has not seen versions.
-- **For users:** commands, `IMAGE@NAME` (CheckedSnapshots reads through an ordinary view, whose table can be 1.5 s old), the last 2% of space, P11 and P7's exception in the reference. `ls` counts no wide map block and notices no lost wide leaf; `st_blocks` counts all versions. The repair has no table of decisions yet.
+- **Clones:** a root with an origin gives `Code::unsupported` (`Epochs::load`). To lift that, teach the origin to `read_scattered`, `locate_in_versions`, `may_have_data`, `has_data`, `seek`, `skip_holes` and every bound by `mapped_end`. A daemon refuses to delete a file that has a named snapshot, and deleting one discards its closing ones. `check` and the repair know nothing of origins. clone.pml and early_answer.pml are not in spec/.
+- **Speed:** versions take zeroed blocks, not dirty ones, so no test poisons blocks yet. A worker declines a first write that spans two MiB. Replay loads wide leaves one run at a time. TSan has not seen versions.
 - On a full volume, a truncate under a snapshot succeeds, and then every change of that file gets ENOSPC until a block is free.
 - A restart that gives an untouched file with versions straight back leaves it `unclean`, so a reservation beyond its end is freed, as after a takeover (journal/bugs/a-restart-scrubbed-versions-before-its-journal.md).

@@ -11,7 +11,8 @@ constexpr Duration gap_before_repeat = 5s, gap_between_lines = 10ms;
 bool needs_explaining(Code code) {
   return code == Code::io || code == Code::damaged || code == Code::no_space ||
          code == Code::not_ready || code == Code::recalled || code == Code::busy ||
-         code == Code::superseded || code == Code::invalid || code == Code::interrupted;
+         code == Code::superseded || code == Code::invalid || code == Code::interrupted ||
+         code == Code::not_permitted;
 }
 
 }  // namespace

@@ -156,6 +156,7 @@ def test_no_slip_of_the_hand_destroys_a_snapshot(pair, here, there):
         result = pair.atsfs("cp", "--force", directory / "other", directory / "disk", check=False)
         assert result.returncode == 1
     assert sorted(os.listdir(here)) == ["disk", "other"]
+    assert "this file has snapshots" in pair.hosts[0].log_text()
     shutil.copyfile(here / "other", here / "disk")
     assert content_at(pair, here / "disk", "one") == b"precious"
     assert "Deleted 2 snapshots" in snapshot(pair, "delete", "--all", there / "disk")
