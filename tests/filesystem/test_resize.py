@@ -20,7 +20,8 @@ def test_it_refuses_what_would_do_harm(pair, here, there):
     run("qemu-img", "create", "-f", "qcow2", here / "qcow2", "1G")
     (here / "raw").write_bytes(bytes(2 * MiB))
     for name, size, reason in [("raw", "1M", "shrinking"), ("raw", "+100", "512"), ("raw", "+", "not a size"),
-                               ("raw", "+64T", "at most"), ("qcow2", "2G", "qemu-img resize"), (".", "1G", "not a file")]:
+                               ("raw", "+64T", "at most"), ("qcow2", "2G", "qemu-img resize"),
+                               (".", "1G", "not a file")]:
         result = pair.atsfs("resize", there / name, size, check=False)
         assert result.returncode == 1 and reason in result.stderr, result
     pair.atsfs("resize", there / "raw", "2M")

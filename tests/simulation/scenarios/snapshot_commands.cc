@@ -69,9 +69,9 @@ SCENARIO(commands_from_many_hosts_reach_the_holder_in_turn) {
   const Duration took = stage.cluster.world().elapsed() - began;
   require(took < stage.cluster.volume(0).deadlines().beat_interval() + 100ms, "progress",
           "it took {}", format_duration(took));
-  std::vector<const std::optional<Status>*> commands;
+  std::array<const std::optional<Status>*, 4> commands{};
   for (size_t host = 0; host < 4; ++host)
-    commands.push_back(&stage.begin(stage.take(host, std::to_string(host))));
+    commands[host] = &stage.begin(stage.take(host, std::to_string(host)));
   for (size_t host = 0; host < 4; ++host) {
     require(stage.outcome_of(*commands[host]).has_value(), "P11", "a command failed");
     stage.populate(*stage.disks[0], 0, 1);

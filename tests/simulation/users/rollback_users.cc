@@ -57,6 +57,7 @@ Task<Status> RollbackUsers::rewrite(Life& life, CheckedFile& file, bool takes_a_
 
 Task<Status> RollbackUsers::roll_back(Life& life, FileId file, Kept snapshot) {
   std::vector<Edit*> edits;
+  edits.reserve(snapshot.writes.size());
   for (const Edit& write : snapshot.writes) {
     edits.push_back(&referee_.file(file).content.begin({.first = write.first,
                                                         .last = write.last,
