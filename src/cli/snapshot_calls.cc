@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "image/snapshot_id.h"
 #include "machine/control.h"
 #include "machine/mount_table.h"
 
@@ -17,6 +18,8 @@ Result<uint64_t> inode_at(const std::filesystem::path& path) {
   struct stat status;
   if (stat(path.c_str(), &status) != 0)
     return fail_with_errno(Code::not_found, "{}", path.string());
+  if (SnapshotId::is_inode_number(status.st_ino))
+    return fail(Code::invalid, "{} is a snapshot, and never changes", path.string());
   return status.st_ino;
 }
 
@@ -38,7 +41,7 @@ Result<Json> call(const std::filesystem::path& path, Json request) {
 }
 
 Status call_about(const SnapshotPath& snapshot, const char* command) {
-  ASSIGN(const uint64_t inode, file_at(snapshot.image));
+  ASSIGN(const uint64_t inode, inode_at(snapshot.image));
   TRY(call(snapshot.image, {{"command", command}, {"inode", inode}, {"name", snapshot.name}}));
   return ok();
 }
@@ -101,7 +104,7 @@ Status roll_back_to(const SnapshotPath& snapshot) {
 }
 
 Status resize_image(const std::filesystem::path& image, uint64_t size) {
-  ASSIGN(const uint64_t inode, file_at(image));
+  ASSIGN(const uint64_t inode, inode_at(image));
   TRY(call(image, {{"command", "resize"}, {"inode", inode}, {"size", size}}));
   return ok();
 }

@@ -118,6 +118,16 @@ def test_bad_input_gets_a_reason_and_changes_nothing(pair, here, there, tmp_path
     assert "Deleted 0 snapshots" in snapshot(pair, "delete", "-r", "--all", here)
 
 
+def test_a_snapshot_is_not_taken_for_its_image(pair, here):
+    (here / "disk").write_bytes(bytes(512))
+    snapshot(pair, "create", f"{here}/disk@s")
+    for verb, name in [("create", "t"), ("delete", "s"), ("rollback", "s")]:
+        assert "is a snapshot" in refusal(pair, verb, f"{here}/disk@s@{name}")
+    assert "is a snapshot" in refusal(pair, "delete", "--all", f"{here}/disk@s")
+    assert "is a snapshot" in pair.atsfs("resize", f"{here}/disk@s", "1M", check=False).stderr
+    assert (here / "disk").stat().st_size == 512 and has(pair, here / "disk", "s")
+
+
 def test_a_directory_of_many_files_is_one_group_or_none(pair, cast, here, there):
     (here / "below").mkdir()
     names = [f"{number}" for number in range(36)] + ["below/deep"]
