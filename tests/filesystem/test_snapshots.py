@@ -194,7 +194,7 @@ def test_a_handle_from_before_a_rollback_writes_no_more(pair, cast, here, there)
 
 @pytest.mark.parametrize("fault", ["asker restarts", "asker is fenced", "holder restarts", "holder dies"])
 def test_a_command_outlasts(cast, fault):
-    lab = cast.lab(hosts=2, size="2G")
+    lab = cast.lab(hosts=2, size="2G", grace="120s")
     holder, asker = lab.hosts
     writer = cast.holder(holder.mount / "disk").do("os.write(f, b'before')")
     holder.pause()
@@ -246,4 +246,5 @@ def test_the_last_two_percent_are_kept_for_writes(make_lab):
     assert content_at(lab, mount / "disk", "old") == pattern("disk", 2 * MiB)
     snapshot(lab, "delete", f"{mount}/disk@old")
     os.unlink(mount / "filler")
+    wait_until(lambda: free_bytes(mount) > capacity / 2, "the space to be free", 120)
     snapshot(lab, "create", f"{mount}/disk@new")
