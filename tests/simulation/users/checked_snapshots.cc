@@ -133,7 +133,7 @@ Task<Status> CheckedSnapshots::read(Life& life, CheckedFile& file, std::string n
   std::optional<std::string> base;
   if (choice < all.size()) base = std::next(all.begin(), ptrdiff_t(choice))->first;
   const Status compared = co_await readers_.check_changes(life, file.id(), base, name, offset);
-  (void)judge(life, file, "compare snapshot " + name, compared);
+  std::ignore = judge(life, file, "compare snapshot " + name, compared);
   co_return ok();
 }
 
@@ -153,6 +153,7 @@ Task<> CheckedSnapshots::use(Life& life, std::vector<Spot> spots, Dice& dice) {
   if (known.empty() || dice.one_in(spots.size() > 1 ? 2 : 4)) {
     const std::string name = fmt::format("{:05}", names_++);
     std::vector<FileId> files;
+    files.reserve(spots.size());
     for (const Spot& spot : spots) files.push_back(spot.file->id());
     if (co_await take_group(life, files, files, name) && files.size() > 1)
       reached("group_was_snapshotted");
