@@ -260,16 +260,19 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request,
   ImageQueue::Lane& lane = lane_on(here);
   const bool needs_copy = running.buffer_bytes > 0;
   BlockDevice::Answer status;
+  std::optional<Activity::Meter::Running> wait;  // since each repeat is new to the meter
   for (;;) {
     origin.lookout().note_request(origin.now());
     status = co_await (needs_copy ? execute_on_a_copy(request, running.buffer_bytes, here)
                                   : device_.execute(request, here));
     origin.lookout().note_answer(origin.now());
     lane.note_end(running);
+    if (!status && !wait) co_await begin_or_end_wait(origin, wait);
     if (status || !co_await wait_to_repeat(origin, lane)) break;
     const auto turn = co_await lane.take_turn();
     running = lane.note_start(request.weight(), needs_copy ? request.bytes : 0);
   }
+  if (wait) co_await begin_or_end_wait(origin, wait);
   for (;;) {
     while (here != thread_) co_await device_.loop_of(here = thread_).enter();
     if (here != the_core || station_ == the_core) break;
@@ -291,6 +294,19 @@ Task<> Queue::serve(std::unique_ptr<Chain> chain, BlockRequest request,
   pace_.note_answer();
   if (pace_.is_worth_looking()) wake();
   if (stopping_) lane_on(here).wake();
+}
+
+// The meter is the core's.
+Task<> Queue::begin_or_end_wait(EventLoop& here, std::optional<Activity::Meter::Running>& wait) {
+  const bool is_away = &here != &device_.loop;
+  if (is_away) co_await device_.loop.enter();
+  Activity::Meter& meter = device_.image_queue().meter();
+  if (wait) {
+    meter.end_request(*wait);
+  } else {
+    wait = meter.begin_request(device_.loop.now());
+  }
+  if (is_away) co_await here.enter();
 }
 
 // It holds no memory and no place in its lane meanwhile, so that other requests can pass it. False

@@ -68,6 +68,7 @@ class Queue {
                ImageQueue::Lane::Running running);
   Task<BlockDevice::Answer> execute_on_a_copy(const BlockRequest& request, uint64_t piece_bytes,
                                               ThreadId here);
+  Task<> begin_or_end_wait(EventLoop& here, std::optional<Activity::Meter::Running>& wait);
   Task<bool> wait_to_repeat(EventLoop& here, ImageQueue::Lane& lane);
   void wake();
   void interrupt_if_wanted();
