@@ -21,6 +21,7 @@ Each request read a bucket, then an inode, then a root page, because each says w
 | open | 15 | 5 | 4 |
 | create | 29 | 10 | 8 |
 | `ls -l` of 6,000 files at 1 ms, from a host that had not seen them, at load 50 | 220 s | 25 s | 30 s |
+| libvirt's refresh of 1,000 images at 1 ms, at load 55 | 46 s | 17.7 s | 10 s |
 
 **Why parallel reads are right.** The protocols rest on the order of reads, and an array keeps none among commands sent together. But a
 record that has the bytes that this host saw earlier did not change in between. So all such records held at once when the round was
@@ -40,6 +41,9 @@ was late. Each ends the look, and has a guard and a scenario in `looks.cc`.
   directory, the commit and the unlock. Sending the lease beside the lock would give 9.
 
 ## What is still slow
+
+libvirt makes 14 requests for each image that could each begin a call: three for an `lstat`, four for the open, an `fstat`, a label, and five
+for its header. Each takes one round trip, so only a cache in the kernel would reach 10 s.
 
 A `stat` of an image that another host is writing reads that host's slot and journal, in five more round trips. coreutils 9.5 lists every
 file's attributes, so it should walk each path twice; it was not run.

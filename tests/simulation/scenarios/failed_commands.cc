@@ -353,6 +353,15 @@ SCENARIO(a_file_made_or_unlinked_unawares_is_freed) {
   }
 }
 
+SCENARIO(a_name_locked_unawares_is_unlocked) {
+  Stage stage(small_cluster(seed, 2));
+  hide_next_claim(stage, {stage.cluster.geometry().directory(root_directory.index).value, 1});
+  must_fail(stage, stage.client(0).create(in_root("image")));
+  stop_hiding(stage);
+  stage.create(1, "image");
+  stage.finish();
+}
+
 SCENARIO(a_region_won_unawares_is_given_back) {
   Stage stage(small_cluster(seed, 2));
   const Geometry& geometry = stage.cluster.geometry();
