@@ -18,9 +18,10 @@ constexpr Duration patience_with_a_bad_sector = 10s;
 // A write that begins within one may complete it.
 bool may_bring_a_header(uint64_t offset, Buffers from) {
   if (offset >= qcow2::Header::telling_bytes) return false;
-  if (offset > 0 || total_bytes(from) < qcow2::magic.size()) return true;
+  if (offset >= qcow2::magic.size()) return true;
   auto first = qcow2::magic;
-  gather(slice(from, 0, first.size()), first);
+  const uint64_t length = std::min(first.size() - offset, total_bytes(from));
+  gather(slice(from, 0, length), std::span(first).subspan(offset, length));
   return first == qcow2::magic;
 }
 
