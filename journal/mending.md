@@ -49,6 +49,11 @@ heartbeats, for every host, between two readable pages, and some host must remem
 | A request can wait by the clock | A jump of the clock failed it at once. It waits in healthy time. |
 | A failure to mend can bind all requests for a grace | A passing read error then outlasted its cause. Only a verdict binds later requests. |
 
+## `check` stays on one core
+
+The target was a minute for 256 TiB and 15,000 images. At 90% full it took 14.9 s and 15.1 s, with 11 to 12 s of CPU and 237 MiB, on a machine
+at load 70. So it was not made parallel. A lost region costs its mender about that reading of the maps.
+
 ## What is left
 
 - A lone host whose paths are all replaced while its slot is unreadable cannot write the zeros, since no slot names those paths.

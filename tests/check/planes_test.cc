@@ -1,6 +1,7 @@
 // `check`, its repair and `inspect`, on a file that has wide planes.
 #include <gmock/gmock.h>
 
+#include "check/reading/maps.h"
 #include "check/views/inspect.h"
 #include "map/snapshots.h"
 #include "tests/check/scene.h"
@@ -85,6 +86,57 @@ TEST_F(WidePlanesOnDisk, ALostLeafSetsTheFileAside) {
   EXPECT_THAT(problems(), Contains(Problem::damaged_map));
   expect_a_repair_to_set_it_aside();
 }
+
+// A page of plane 1 or 2, or 0 for the root page; whether it is a leaf; and how many copies are
+// lost.
+class LostPageOfAPlane : public WidePlanesOnDisk,
+                         public testing::WithParamInterface<std::tuple<uint8_t, bool, int>> {
+ protected:
+  using Masks = std::map<std::pair<LogicalBlock, Epoch>, PageMask>;
+
+  Masks masks() {
+    const Reader reader = must(run(Reader::open(world(), observer())));
+    const Root top = must(run(read_root(reader, driver.file(), true, {})));
+    Masks found;
+    for (const Header& header : must(run(read_headers(reader, top, {})))) {
+      for (uint32_t stretch = 0; stretch < max_wide_stretches; ++stretch) {
+        for (const auto& leaf : must(run(read_leaves(reader, header, stretch, {})))) {
+          for (uint32_t offset = 0; offset < wide_leaf_entries; ++offset) {
+            const WideEntry& version = leaf.page.entries[offset];
+            if (!version.is_empty())
+              found[{first_wide_logical(leaf.index) + offset, version.epoch}] = version.mask;
+          }
+        }
+      }
+    }
+    return found;
+  }
+};
+
+TEST_P(LostPageOfAPlane, WidensNoMaskAndLeavesEachBlockInOneEntry) {
+  const auto [plane, is_leaf, copies] = GetParam();
+  play_and_unmount();
+  const Masks before = masks();
+  const PageAddress page = plane == 0 ? root_of(driver.file())
+                           : is_leaf  ? first_leaf_in({plane})
+                                      : root().header_address({plane});
+  for (int copy = 0; copy < copies; ++copy) garble(page.copies[copy]);
+  must(repair());
+  const Report report = check();
+  EXPECT_THAT(report.findings, IsEmpty());
+  const BlockTotals& blocks = report.blocks;
+  EXPECT_EQ(blocks.free + blocks.in_files + blocks.in_maps + blocks.being_freed, blocks.data);
+  const Masks after = masks();
+  for (const auto& [version, mask] : after)
+    EXPECT_TRUE(before.contains(version) && before.at(version) == mask);
+  EXPECT_EQ(after.size() == before.size(), copies == 1);
+  must(mount(0));
+  EXPECT_EQ(find(0, "/planes.raw").has_value(), copies == 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, LostPageOfAPlane,
+                         testing::Combine(testing::Values(0, 1, 2), testing::Bool(),
+                                          testing::Values(1, 2)));
 
 TEST_F(WidePlanesOnDisk, TwoVersionsOfOneEpochAreDamage) {
   play_and_unmount();
