@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.append(str(ROOT / "tools"))
 
 import report
+import scenarios_backups
 import scenarios_bad_days
 import scenarios_fleet
 import scenarios_freeing
@@ -77,6 +78,7 @@ SCENARIOS = {
     "many-snapshots": (scenarios_snapshots.many_snapshots, FRONT_ENDS, LATENCIES),
     "night": (scenarios_snapshots.night, FRONT_ENDS, LATENCIES),
     "volume-fills": (scenarios_snapshots.volume_fills, ["fuse"], LATENCIES),
+    "send": (scenarios_backups.send, ["fuse"], LATENCIES),
     "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),
     "first-use": (scenarios_reserve.first_use, ["fuse"], LATENCIES),
     "while-filling": (scenarios_reserve.while_filling, ["fuse"], LATENCIES),

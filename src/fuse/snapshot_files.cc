@@ -121,11 +121,11 @@ class SnapshotRequest {
     BufferPool::Buffer memory(filesystem_.read_buffers, party_.key(), wanted.bytes);
     const iovec into = co_await memory.take();
     WorkerPool& workers = filesystem_.host.workers();
-    const ThreadId carrier = reader_.value <= workers.count() ? reader_ : the_core;
+    const ThreadId carrier{uint8_t(workers.count())};
     const Instant began = core_.now();
     CO_ASSIGN(const uint64_t length,
               co_await reader->snapshot.read(wanted.offset, {&into, 1}, carrier));
-    workers.note_mount_request(the_core, length, core_.now() - began);
+    (void)began;
     if (wanted.fills_cache) filesystem_.page_expiry->announce(request_.inode, wanted.range());
     co_return co_await answer(0, {memory.data(), length});
   }

@@ -19,7 +19,7 @@ def run_benchmark(*arguments):
     "scenarios",
     [
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
-        "fleet-trim,mass-delete",
+        "fleet-trim,mass-delete,send",
         "storm-snapshots,many-snapshots,night,volume-fills",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "host,storm-cold,storm-volatile,checkpoints",
