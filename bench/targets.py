@@ -207,7 +207,7 @@ TARGETS = [
     cost("storm-refill", "Commands for each first write, during the storm", "during", bound=3.2),
     cost("storm-refill", "Commands for each first write, to refill the reserve", "refill"),
     rate("send", "A full send, MiB/s", "mib_per_s", "direct", 0.7),
-    cost("send", "Sending 1,024 changed pages of 4 TiB, against 4 GiB, ms", "large_changes_ms", "small_changes_ms", 1.5),
+    cost("send", "Sending 1,024 changed pages of 4 TiB, against 4 GiB, ms", "large_changes_ms", "small_changes_ms"),
     cost("send", "A guest beside a full send, p99 ms", "sending_p99_ms", "calm_p99_ms", 1.5),
     *zeroing_targets("slow-zeroing", "Zeroing takes 1 ms", SLOW_ZEROING_RATES),
     *zeroing_targets("capped-zeroing", "Zeroing at 2 GiB/s", CAPPED_ZEROING_RATES),

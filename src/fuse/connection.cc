@@ -105,8 +105,7 @@ Task<> Connection::fail_unserved(Runtime& here, KeptRequests::Kept request, int 
 }
 
 Task<> Connection::serve(KeptRequests::Kept request, ThreadId reader) {
-  if (is_for_a_snapshot(*this, request->header))
-    return serve_snapshot(*this, std::move(request), reader);
+  if (is_for_a_snapshot(*this, request->header)) return serve_snapshot(*this, std::move(request));
   const std::optional<DataRequest> data = DataRequest::parse(*request);
   return data ? serve_on_core(*this, std::move(request), *data, reader) : route(std::move(request));
 }

@@ -268,7 +268,7 @@ Task<> DataRequest::answer_error(Connection& connection, Runtime& here, Code cod
 Task<> serve_on_core(Connection& connection, KeptRequests::Kept kept, DataRequest request,
                      ThreadId reader) {
   if (is_for_a_snapshot(connection, kept->header))
-    co_return co_await serve_snapshot(connection, std::move(kept), reader);
+    co_return co_await serve_snapshot(connection, std::move(kept));
   Opening& opening = connection.filesystem.files.at(request.opening);
   MountRequest ours(connection, request, kept.get_deleter().entry.party, reader, &opening);
   if (ours.is_read() && waits_for_caps(connection, opening.disk)) {

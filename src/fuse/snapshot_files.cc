@@ -49,8 +49,8 @@ Task<Result<Found>> find_snapshot(Volume& volume, FileId directory, std::string 
 // One request. Each of its operations answers, or fails.
 class SnapshotRequest {
  public:
-  SnapshotRequest(Connection& connection, KeptRequests::Kept& kept, ThreadId reader)
-      : request_(connection, *kept), party_(kept.get_deleter().entry.party), reader_(reader) {}
+  SnapshotRequest(Connection& connection, KeptRequests::Kept& kept)
+      : request_(connection, *kept), party_(kept.get_deleter().entry.party) {}
 
   Task<> serve() {
     Status status = co_await serve_once();
@@ -120,12 +120,7 @@ class SnapshotRequest {
     const auto reader = nodes_.shared_reader(request_.inode, volume);
     BufferPool::Buffer memory(filesystem_.read_buffers, party_.key(), wanted.bytes);
     const iovec into = co_await memory.take();
-    WorkerPool& workers = filesystem_.host.workers();
-    const ThreadId carrier{uint8_t(workers.count())};
-    const Instant began = core_.now();
-    CO_ASSIGN(const uint64_t length,
-              co_await reader->snapshot.read(wanted.offset, {&into, 1}, carrier));
-    (void)began;
+    CO_ASSIGN(const uint64_t length, co_await reader->snapshot.read(wanted.offset, {&into, 1}));
     if (wanted.fills_cache) filesystem_.page_expiry->announce(request_.inode, wanted.range());
     co_return co_await answer(0, {memory.data(), length});
   }
@@ -164,7 +159,6 @@ class SnapshotRequest {
 
   const Request request_;
   const Party party_;
-  const ThreadId reader_;
   Filesystem& filesystem_ = request_.filesystem;
   EventLoop& core_ = filesystem_.host.loop();
   SnapshotNodes& nodes_ = filesystem_.snapshot_nodes;
@@ -243,8 +237,8 @@ bool is_for_a_snapshot(const Connection& connection, const fuse_in_header& reque
          std::ranges::count(ours, request.opcode) > 0;
 }
 
-Task<> serve_snapshot(Connection& connection, KeptRequests::Kept kept, ThreadId reader) {
-  SnapshotRequest request(connection, kept, reader);
+Task<> serve_snapshot(Connection& connection, KeptRequests::Kept kept) {
+  SnapshotRequest request(connection, kept);
   co_await request.serve();
 }
 

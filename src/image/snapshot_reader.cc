@@ -217,26 +217,23 @@ Task<Result<Attributes>> SnapshotReader::attributes() {
   co_return attributes_of(*view, row);
 }
 
-Task<Result<uint64_t>> SnapshotReader::read(uint64_t offset, Buffers into, ThreadId thread) {
-  auto ask = [&](Look& look) { return read_in(look, offset, into, thread); };
+Task<Result<uint64_t>> SnapshotReader::read(uint64_t offset, Buffers into) {
+  auto ask = [&](Look& look) { return read_in(look, offset, into); };
   co_return co_await answer<uint64_t>(ask);
 }
 
-Task<Result<uint64_t>> SnapshotReader::read_in(Look& look, uint64_t offset, Buffers into,
-                                               ThreadId thread) {
+Task<Result<uint64_t>> SnapshotReader::read_in(Look& look, uint64_t offset, Buffers into) {
   const uint64_t size = look.own.row.size;
   const uint64_t length = std::min(total_bytes(into), size - std::min(offset, size));
-  auto piece = [&](uint64_t at, Buffers part) { return read_piece(look, at, part, thread); };
+  auto piece = [&](uint64_t at, Buffers part) { return read_piece(look, at, part); };
   CO_TRY(co_await in_parallel(context_.session.runtime(), offset, into, length, piece));
   co_return length;
 }
 
-Task<Status> SnapshotReader::read_piece(Look& look, uint64_t offset, Buffers into,
-                                        ThreadId thread) {
+Task<Status> SnapshotReader::read_piece(Look& look, uint64_t offset, Buffers into) {
   CO_ASSIGN(const Versions versions, co_await look.versions(block_at(offset)));
   auto sources = resolve(versions, look.own.sight, PageRun::around(offset, total_bytes(into)));
   auto read = [this](Block block, uint64_t at, Buffers part) { return io_.read(block, at, part); };
-  io_.set_thread(thread);
   co_return co_await read_scattered(context_.session.runtime(), std::move(sources), offset, into,
                                     read);
 }

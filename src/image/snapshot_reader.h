@@ -28,8 +28,8 @@ class SnapshotReader {
 
   // As of now.
   Task<Result<Attributes>> attributes();
-  // It is short only at the end. `thread` says whose session should carry the data.
-  Task<Result<uint64_t>> read(uint64_t offset, Buffers into, ThreadId thread = the_core);
+  // It is short only at the end.
+  Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
   // What must be written over `base`, once that has this snapshot's size, to make it this one. With
   // no base that is all the data. `offset` is 0, or the end of the last part.
@@ -52,8 +52,8 @@ class SnapshotReader {
   Task<Result<std::shared_ptr<SnapshotView>>> view_after(uint64_t moment);
   Task<Result<bool>> is_unmoved(const SnapshotView& view, uint64_t moment);
 
-  Task<Result<uint64_t>> read_in(Look& look, uint64_t offset, Buffers into, ThreadId thread);
-  Task<Status> read_piece(Look& look, uint64_t offset, Buffers into, ThreadId thread);
+  Task<Result<uint64_t>> read_in(Look& look, uint64_t offset, Buffers into);
+  Task<Status> read_piece(Look& look, uint64_t offset, Buffers into);
 
   ImageContext& context_;
   const SnapshotId id_;
