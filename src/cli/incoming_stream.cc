@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+
+#include "cli/aligned_bytes.h"
 #include "cli/pipeline.h"
 #include "cli/progress_line.h"
 
@@ -10,8 +13,11 @@ namespace atsfs::cli {
 namespace {
 
 Status apply_record(int file, const StreamRecord& record, const Bytes& data) {
-  if (record.kind == StreamRecord::Kind::data)
-    return write_all(file, data, record.offset, "write the image");
+  if (record.kind == StreamRecord::Kind::data) {
+    const AlignedBytes aligned(data.size());
+    std::ranges::copy(data, aligned.span().begin());
+    return write_all(file, aligned.span(), record.offset, "write the image");
+  }
   const int punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
   if (fallocate(file, punch, off_t(record.offset), off_t(record.length)) == 0) return ok();
   return fail_with_errno(Code::io, "cannot make a hole in the image");

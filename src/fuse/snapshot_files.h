@@ -55,7 +55,7 @@ Task<Status> look_up_snapshot(Request request, Volume& volume, FileId directory,
 Task<Status> refuse_to_unlink(Request request, Volume& volume, FileId directory, std::string name);
 // Whether serve_snapshot() is to have it.
 bool is_for_a_snapshot(const Connection& connection, const fuse_in_header& request);
-// All on the core: handing its reads to workers made a backup slower. See journal/backups.md.
+// All on the core. See journal/backups.md.
 Task<> serve_snapshot(Connection& connection, KeptRequests::Kept kept);
 
 }  // namespace atsfs::fuse

@@ -8,7 +8,6 @@ must then equal the snapshot, and hold a sound ext4 with all that the guest had 
 
 import argparse
 import collections
-import filecmp
 import hashlib
 import itertools
 import random
@@ -95,7 +94,8 @@ class Campaign:
         self.boot(other)
 
     def disturb(self, has_ended):
-        for fault in itertools.cycle([self.migrate, self.kill_a_daemon, self.kill_its_host, self.migrate, self.kill_a_daemon]):
+        faults = [self.migrate, self.kill_a_daemon, self.kill_its_host, self.migrate, self.kill_a_daemon]
+        for fault in itertools.cycle(faults):
             if has_ended.is_set():
                 return
             fault()
@@ -128,7 +128,8 @@ class Campaign:
     def transfer(self, mount, target, base, name):
         send = [program("atsfs"), "send", *(["-i", base] if base else []), mount / f"disk@{name}"]
         with subprocess.Popen(send, stdout=subprocess.PIPE) as sender:
-            done = subprocess.run([program("atsfs"), "receive", target], stdin=sender.stdout, capture_output=True, text=True)
+            done = subprocess.run([program("atsfs"), "receive", target], stdin=sender.stdout,
+                                  capture_output=True, text=True)
         if done.returncode != 0:
             raise RuntimeError(done.stderr)
 
@@ -147,9 +148,12 @@ class Campaign:
             self.transfer(mount, mount / COPY, base, name)
 
         def compare(mount):
-            filecmp.clear_cache()
+            """By another process: a daemon that ours starts would wait to close our descriptors."""
             for copy in (self.plain, mount / COPY, mount / f"{COPY}@{name}"):
-                assert filecmp.cmp(mount / f"disk@{name}", copy, shallow=False), copy
+                done = subprocess.run(["cmp", mount / f"disk@{name}", copy], capture_output=True, text=True)
+                assert done.returncode != 1, done.stdout + done.stderr
+                if done.returncode != 0:
+                    raise RuntimeError(done.stderr)
 
         def forget(mount):
             for image in (mount / "disk", mount / COPY):

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/file_descriptor.h"
+#include "cli/aligned_bytes.h"
 #include "cli/command.h"
 #include "cli/listed_snapshots.h"
 #include "cli/pipeline.h"
@@ -24,15 +25,15 @@ struct Options {
 // Part of an extent, as the stream will have it.
 struct Piece {
   uint64_t offset = 0;
-  std::unique_ptr<uint8_t[]> bytes;
+  AlignedBytes bytes{0};
   std::vector<StreamRecord> records;
 };
 
 Result<Piece> read_piece(int file, ChangedExtent extent) {
   using enum StreamRecord::Kind;
   if (extent.is_zero) return Piece{.records = {{zeros, extent.offset, extent.length}}};
-  Piece piece{extent.offset, std::make_unique_for_overwrite<uint8_t[]>(extent.length)};
-  const std::span bytes(piece.bytes.get(), extent.length);
+  Piece piece{extent.offset, AlignedBytes(extent.length)};
+  const std::span<uint8_t> bytes = piece.bytes.span();
   TRY(read_all(file, bytes, extent.offset, "read the snapshot"));
   for (uint64_t at = 0; at < bytes.size(); at += least_zeros) {
     const auto part = bytes.subspan(at, std::min(least_zeros, bytes.size() - at));
@@ -77,7 +78,8 @@ class Sender {
     for (const StreamRecord& record : piece.records) {
       const bool has_data = record.kind == StreamRecord::Kind::data;
       if (has_data || header_.has_base()) TRY(put(encoder_.encode(record)));
-      if (has_data) TRY(put({&piece.bytes[record.offset - piece.offset], record.length}));
+      if (has_data)
+        TRY(put(piece.bytes.span().subspan(record.offset - piece.offset, record.length)));
       line_.update({record.offset + record.length, header_.size, sent_bytes_});
     }
     return ok();

@@ -91,7 +91,8 @@ SCENARIO(a_snapshot_that_a_power_cut_takes_back_gives_no_later_data) {
   stage.must(stage.read("lost"));
   stage.cluster.array().poke(table.copies[0], before);
   stage.populate(stage.crash_and_move_to(2), 0, 1);
-  require(failed_with(stage.cluster.run(stage.read("lost")), Code::not_found), "P11", "it was read");
+  require(failed_with(stage.cluster.run(stage.read("lost")), Code::not_found), "P11",
+          "it was read");
   stage.finish({});
 }
 
