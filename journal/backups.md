@@ -42,6 +42,28 @@ A stream shows that it is whole only at its end.
 
 A new image needs none of this: it has no name until it is whole and has its snapshot.
 
+## Speed
+
+`./dev bench send`, on a 200 us array. The machine had a load of 50 to 80 on 32 cores, so trust only the ratios. Each row has its own run.
+
+| A full send of 1 GiB | MiB/s, by round | The bare LUN's median | Ratio |
+|---|---|---:|---:|
+| First version: reads may move to workers | 467, 405, 366, 474, 365 | 868 | 0.47 |
+| The last worker's session carries the data, if it has one | 537, 699, 561, 688, 587 | 868 | 0.71 |
+| All on the core | 762, 552, 553 | 863 | 0.64 |
+| **The same, with buffers that begin at a page** | 846, 823, 869 | 819 | **1.06** |
+
+The first two rows were one run. They blamed the wrong thing. The kernel passes FUSE 256 pages at a time, so each MiB in an unaligned buffer came as two requests in a row.
+They met within a sector, so the daemon copied both, and no worker could carry either. Alignment alone took a send from 710 to 1,010 MiB/s in three
+alternating rounds, and the core's time from 0.66 to 0.30 s for each GiB. Workers were not tried again after that. They may pay where one host sends many images at once.
+The allocator's own aligned memory cost 250,000 page faults for each GiB, where plain memory cost 20,000.
+
+1,024 changed pages took 146 ms in an image of 4 GiB, and 207 ms in one of 4 TiB, where they lie under 16 groups of leaves and not 3.
+The list of changes reads every wide leaf. So its time follows the area that was ever rewritten under a snapshot, at 4 KiB for each 100 MiB and plane.
+
+A guest on the same host had a p99 of 19 ms beside a full send, and 7 ms without. That misses the aim of 1.5 times. A reader counts as another image, and so may have 2 MiB in
+flight. Smaller reads, and fewer, while a guest is active, have not been tried.
+
 ## Two traps
 
 - "The image is unchanged if no version differs from the base's." A rollback to a size that is no multiple of 4 KiB writes the last page again,
