@@ -44,7 +44,7 @@ A new image needs none of this: it has no name until it is whole and has its sna
 
 ## Speed
 
-`./dev bench send`, on a 200 us array. The machine had a load of 50 to 80 on 32 cores, so trust only the ratios. Each row has its own run.
+`./dev bench send`, on a 200 us array. The machine had a load of 50 to 80 on 32 cores, so trust only the ratios.
 
 | A full send of 1 GiB | MiB/s, by round | The bare LUN's median | Ratio |
 |---|---|---:|---:|
@@ -53,7 +53,7 @@ A new image needs none of this: it has no name until it is whole and has its sna
 | All on the core | 762, 552, 553 | 863 | 0.64 |
 | **The same, with buffers that begin at a page** | 846, 823, 869 | 819 | **1.06** |
 
-The first two rows were one run. They blamed the wrong thing. The kernel passes FUSE 256 pages at a time, so each MiB in an unaligned buffer came as two requests in a row.
+The first two rows come from one run, and led us to blame the workers. The kernel passes FUSE 256 pages at a time, so each MiB in an unaligned buffer came as two requests in a row.
 They met within a sector, so the daemon copied both, and no worker could carry either. Alignment alone took a send from 710 to 1,010 MiB/s in three
 alternating rounds, and the core's time from 0.66 to 0.30 s for each GiB. Workers were not tried again after that. They may pay where one host sends many images at once.
 The allocator's own aligned memory cost 250,000 page faults for each GiB, where plain memory cost 20,000.
@@ -63,6 +63,14 @@ The list of changes reads every wide leaf. So its time follows the area that was
 
 A guest on the same host had a p99 of 19 ms beside a full send, and 7 ms without. That misses the aim of 1.5 times. A reader counts as another image, and so may have 2 MiB in
 flight. Smaller reads, and fewer, while a guest is active, have not been tried.
+
+## A real guest
+
+`tests/guests/backup_campaign.py` made 50 backups of an ext4 guest on each of the three front ends. In all there were 136 migrations, 133 kills of a daemon
+and 67 deaths of the guest's host. Five steps failed with their hosts, and were made again. Every copy equalled its snapshot, passed `e2fsck`, and had all that the guest had synced.
+
+The first run hung for two minutes at a time, and then failed. The script had a snapshot open while another of its threads started
+a daemon, whose process then waited for that very mount to close the descriptor.
 
 ## Two traps
 
