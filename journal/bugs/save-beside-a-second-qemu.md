@@ -18,6 +18,6 @@ It costs one write of the lease for each such hold. A sharing guest with no lock
 In the other, A and B share the disk on purpose: B boots and writes while A is idle, and then A is saved and goes on. QEMU sends no flush for
 a disk that is clean, so both make the same calls: A's open, B's open, B's write, A's seek. The first A is stale and the second is rightful.
 `test_a_saved_guest_without_locks_does_not_go_on_after_a_boot_on_its_host` is the first, and
-`test_a_target_is_not_refused_when_another_guest_of_its_shared_disk_is_saved` has the second.
+`test_a_target_is_not_refused_when_another_guest_of_its_shared_disk_is_saved` has the second. [That proof fell](../reviews/refuting-the-incurable.md#a-later-attempt-l26), and both tests have changed.
 
 **Test.** `test_a_save_is_void_once_another_has_written_beside_its_qemu`.

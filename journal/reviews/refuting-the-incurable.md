@@ -59,3 +59,25 @@ of a marker can vouch for all the requests that ended before it was sent. But a 
 | L17 | Read each block just before it is first zeroed, and stop at data. | It adds 1 MiB of reading to each new block, and the refusal comes when guests already run. |
 | L20 | Keep each block's place in its region's record, or in the block. | The first is a third copy. The second leaves a block short of a MiB. |
 | L15 | Read the call's flags from `/proc/TID/syscall`, as for W12. | It would catch `pwritev2`. With AIO and io_uring they are in the caller's memory. |
+
+## A later attempt: L26
+
+A model that wrote none of the earlier code attacked [the proof](../bugs/save-beside-a-second-qemu.md) that a saved QEMU with no locks cannot be kept from going on
+after a second has booted on its host. **It falls, and the cure is built.** The verdict is model-labelled.
+
+Its two histories do make the same calls. None of these attempts to tell them apart holds, and they were argued and not run:
+
+| The attempt | Why it fails |
+|---|---|
+| Make QEMU call at a save | It flushes no clean disk, and reopens none without `auto-read-only`. |
+| Look at the first QEMU's vCPU threads as the second writes | Under KVM a paused one is in a futex and a halted one in `KVM_RUN`. Under TCG both are in a futex, and a paused guest may share a disk too. |
+| Count the bytes that it writes between the other's write and its own seek, since a save is large | `wchar` leaves out sockets, and a monitor's traffic adds up to any threshold. |
+| Believe only `share-rw=on` | With no locks nobody needs to say that, and a disk that is plugged in is on no command line. |
+
+But the proof also assumes, without saying so, that the second history's `cont` must succeed unaided. Tickets assume the opposite everywhere else: what is not
+known costs a refusal, and the restore of that very save is refused already. A failed `cont` loses nothing, since the QEMU stays paused and one command lets it go on.
+And the doubt is narrow. An inactive QEMU cannot write, so one write by the first after the second's first proves that it ran beside it.
+
+So `cont` fails only if a newcomer has written and the guest has not since. Guests that both use their disk never notice. One that is idle from the other's
+first write until its own save needs `--unchecked --process`, which the log names. A restart of the daemon makes each writer a newcomer once more.
+*Tried:* `tests/guests/test_neighbours_without_locks.py` has both histories.

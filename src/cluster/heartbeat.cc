@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "claim/fencing.h"
+#include "cluster/former_hosts.h"
 #include "cluster/rollback_mark.h"
 #include "cluster/slot_rules.h"
 
@@ -54,6 +55,7 @@ Task<Result<bool>> Heartbeat::join(const HostIdentity& identity, Incarnation kep
   for (SlotIndex index : joining_order(registry_.peers(), host_slots, identity.name)) {
     const Peer& peer = registry_.peer(index);
     if (kept ? peer.slot != kept.slot : !peer.intact || !peer.record.is_reusable()) continue;
+    if (!kept) CO_TRY(co_await remember_former_host(session_, peer.record, identity.machine_id));
     slot_ = std::make_unique<Claim<SlotRecord>>(session_, session_.geometry().slot(peer.slot),
                                                 Lane::control);
     Instant sent = runtime.now();

@@ -6,6 +6,7 @@
 #include "claim/damage_watch.h"
 #include "claim/fencing.h"
 #include "cluster/feature_switch.h"
+#include "cluster/former_hosts.h"
 #include "cluster/reservation.h"
 
 namespace atsfs {
@@ -172,9 +173,12 @@ Task<> Membership::clear_former_owners() {
   auto is_former_owner = [&](const SlotRecord& record) {
     return record.state == SlotState::recovered && has_our_initiator_name(record);
   };
+  std::vector<Sector> places = co_await find_former_owners(session_);
   for (const Peer& peer : registry_.peers()) {
-    if (!is_former_owner(peer.record)) continue;
-    Claim<SlotRecord> slot(session_, session_.geometry().slot(peer.slot), Lane::metadata);
+    if (is_former_owner(peer.record)) places.push_back(session_.geometry().slot(peer.slot));
+  }
+  for (const Sector place : places) {
+    Claim<SlotRecord> slot(session_, place, Lane::metadata);
     (void)co_await slot.load_and_update([&](SlotRecord& next) {
       if (!is_former_owner(next)) return Decision::leave;
       next.initiator = next.ports = 0;

@@ -1,6 +1,7 @@
 #include "daemon/namesakes.h"
 
 #include "daemon/key_owners.h"
+#include "layout/former_hosts.h"
 #include "volume/attach.h"
 
 namespace atsfs {
@@ -56,8 +57,11 @@ Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::str
                                                 uint64_t machine_id, Device& device,
                                                 const NameInUse& use) {
   std::vector<Namesake> namesakes;
-  if (device.info().sectors < any_slot_table + most_slots) co_return namesakes;
-  CO_ASSIGN(const std::vector<SlotRecord> slots, co_await read_slots(device, 0, most_slots));
+  if (device.info().sectors < superblock_copy_address.value) co_return namesakes;
+  CO_ASSIGN(std::vector<SlotRecord> slots, co_await read_slots(device, 0, most_slots));
+  CO_ASSIGN(const auto former,
+            co_await read_slots(device, former_host_table.value - any_slot_table, former_hosts));
+  slots.insert(slots.end(), former.begin(), former.end());
   for (uint64_t index = 0; index < slots.size(); ++index) {
     const SlotRecord& slot = slots[index];
     const bool has_left_nothing = slot.state == SlotState::empty || slot.state == SlotState::left;

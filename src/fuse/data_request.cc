@@ -71,7 +71,7 @@ class MountRequest final : public FrontEnd {
   Handle* handle() override { return opening().handle.get(); }
 
   Task<Status> serve(GuestRequest&) override {
-    return connection_.terms.holds || may_read_a_header() ? serve_through_fences() : serve_once();
+    return connection_.terms.holds || is_for_a_reopening() ? serve_through_fences() : serve_once();
   }
 
   // A read is answered from here, because its memory is the core's.
@@ -80,6 +80,7 @@ class MountRequest final : public FrontEnd {
     if (!status) {
       report(status.error());
     } else {
+      note_answer(filesystem_, opening());
       if (connection_.is_the_mount())
         filesystem_.host.workers().note_mount_request(the_core, guest_request.bytes,
                                                       guest_request.took);
@@ -110,8 +111,8 @@ class MountRequest final : public FrontEnd {
   }
   void report(const Error& error) { filesystem_.failures.report(error, handle()->id()); }
 
-  bool may_read_a_header() {
-    return request_.offset == 0 && is_read() && handle()->token().guest.credential.is_a_guests();
+  bool is_for_a_reopening() {
+    return may_be_reopening(opening(), is_read() ? std::optional(request_.offset) : std::nullopt);
   }
 
   Task<bool> hold() {
@@ -143,7 +144,10 @@ class MountRequest final : public FrontEnd {
   Task<> answer_read(const Status& status) {
     EventLoop& core = filesystem_.host.loop();
     if (!status) co_return co_await request_.answer_error(connection_, core, status.error().code);
-    co_await request_.answer(connection_, core, {memory_.data(), guest_request.bytes});
+    const std::span<const uint8_t> bytes(memory_.data(), guest_request.bytes);
+    if (request_.offset == 0 && handle()->token().guest.credential.is_a_guests())
+      note_header(filesystem_, opening(), bytes);
+    co_await request_.answer(connection_, core, bytes);
   }
 
   Task<Status> write() {
@@ -294,7 +298,10 @@ Task<> serve_on_worker(Connection& connection, KeptRequests::Kept kept, DataRequ
   WorkerPool& workers = connection.filesystem.host.workers();
   EventLoop &core = workers.loop(the_core), &here = workers.loop(worker);
   auto on_the_core = [&] { return serve_on_core(connection, std::move(kept), request, worker); };
-  if (!opening.disk || waits_for_caps(connection, *opening.disk) || request.fills_cache) {
+  const bool may_be_a_header =
+      opening.is_qemus && request.operation == Operation::read && request.offset == 0;
+  if (!opening.disk || waits_for_caps(connection, *opening.disk) || request.fills_cache ||
+      may_be_a_header) {
     co_return co_await run_on(core, here, on_the_core);
   }
   const Party party = kept.get_deleter().entry.party;

@@ -4,6 +4,7 @@
 
 #include "fuse/changes.h"
 #include "fuse/copy_range.h"
+#include "fuse/leaseless_locks.h"
 #include "fuse/request.h"
 #include "fuse/space_waits.h"
 
@@ -74,7 +75,10 @@ Task<Status> flush(Request request, fuse_ino_t, fuse_file_info info) {
 Task<Status> release(Request request, fuse_ino_t, fuse_file_info info) {
   OpenFiles& files = request.filesystem.files;
   // Unless an earlier daemon has begun that.
-  if (Opening* opening = files.find_opening({info.fh})) CO_TRY(co_await files.close(*opening));
+  if (Opening* opening = files.find_opening({info.fh})) {
+    co_await show_locks_that_outlast(files, *opening);
+    CO_TRY(co_await files.close(*opening));
+  }
   co_return request.reply_done();
 }
 

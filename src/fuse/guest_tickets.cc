@@ -91,6 +91,28 @@ bool has_another_disk_of_that_name(OpenFiles& files, Process guest, const Openin
   });
 }
 
+Task<Startup> startup_of_caller(Request request) {
+  return request.filesystem.programs.startup_of(pid_t(request.header.pid), request.header.uid);
+}
+
+// It has held a file, and has opened all that its memory knows of.
+Task<bool> has_settled_in(Request request, Process guest) {
+  if (!request.filesystem.host.link_watch().has_arrived(guest)) co_return false;
+  const Startup startup = co_await startup_of_caller(request);
+  co_return startup == Startup::over || !guard("starting_guest_plugs_nothing_in");
+}
+
+// No link can bring it a ticket, so it is refused before it has its memory.
+Task<Status> refuse_if_hopeless(Request request, Opening& opening) {
+  Handle& handle = *opening.handle;
+  if (!opening.volume->features().has(Feature::tickets) && handle.is_held_for(Access::exclusive))
+    co_return fail(Code::superseded, "until 'atsfs upgrade', a migration's target needs --from");
+  if (!handle.token().is_open_for_writing || opening.marks.had_readers) co_return ok();
+  const Startup startup = co_await startup_of_caller(request);
+  if (startup != Startup::loads_state) co_return ok();
+  co_return fail(Code::superseded, "this QEMU loads a saved guest, and has no ticket");
+}
+
 // Its source has gone on since, as after a failed attempt. A connection may yet bring a better one.
 bool is_outdated(const Credential& left, Handle& handle) {
   Image& image = handle.image();
@@ -103,9 +125,10 @@ bool is_outdated(const Credential& left, Handle& handle) {
 }  // namespace
 
 // All processes that are hidden from us count as one, so none of them may take a voucher.
-Task<Credential> first_credential(Filesystem& filesystem, Opening& opening, Process guest,
+Task<Credential> first_credential(Request request, Opening& opening, Process guest,
                                   bool brings_memory) {
   if (guest.id == 0) co_return Credential::needless();
+  Filesystem& filesystem = request.filesystem;
   Host& host = filesystem.host;
   const std::shared_ptr<Volume> volume = opening.volume;
   const FileId file = opening.handle->id();
@@ -114,7 +137,9 @@ Task<Credential> first_credential(Filesystem& filesystem, Opening& opening, Proc
   if (path) opening.marks.path_hash = hash_name(geometry, {}, *path).value;
   if (has_another_disk_of_that_name(filesystem.files, guest, opening))
     co_return host.vouchers().take(file, guest).value_or(Credential::of({}));
-  if (host.link_watch().has_arrived(guest)) co_return has_read_nothing;
+  bool has_arrived = host.link_watch().has_arrived(guest);
+  if (brings_memory) has_arrived = co_await has_settled_in(request, guest);
+  if (has_arrived) co_return has_read_nothing;
   const bool is_new_to_it = co_await is_plugged_in(*volume, guest, file);
   if (is_new_to_it) co_return has_read_nothing;
   // One that boots uses it up, for that word was not given about any later QEMU.
@@ -139,18 +164,14 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
     opening.marks.had_readers =
         handle.is_held_for(Access::shared) && !handle.is_being_handed_here();
     request.filesystem.files.keep(opening);
-    // No link can bring it one, so it is refused before its memory is copied.
-    const bool is_hopeless =
-        !opening.volume->features().has(Feature::tickets) && handle.is_held_for(Access::exclusive);
-    if (!is_hopeless) co_return ok();
-    co_await explain_missing_ticket(request.filesystem, opening);
-    co_return fail(Code::superseded, "until 'atsfs upgrade', a migration's target needs --from");
+    const Status may_wait = co_await refuse_if_hopeless(request, opening);
+    if (!may_wait) co_await explain_missing_ticket(request.filesystem, opening);
+    co_return may_wait;
   }
-  // A hold would count as its arrival, and the disks that it opens next as plugged in.
+  // A hold would count as its arrival, and end the search for the tickets of its other disks.
   const bool is_vouched_for = credential.kind == Credential::Kind::needless &&
                               credential.tenure == Tenure{} && handle.token().process.id != 0;
-  if (opening.marks.is_yet_to_seek && is_vouched_for && guard("word_for_one_disk_is_no_arrival"))
-    co_return ok();
+  if (opening.marks.is_yet_to_seek && is_vouched_for) co_return ok();
   const bool is_for_writing = handle.token().is_open_for_writing;
   if (is_for_writing && !takes_locks(opening)) co_return co_await take_up(request, opening);
   // It may close its other descriptor next, and the kernel tells us of that too late.
@@ -171,6 +192,14 @@ Task<Status> note_guests_seek(Request request, Opening& opening) {
   Handle& handle = *opening.handle;
   if (guard("old_source_is_refused_its_seek")) CO_TRY(co_await handle.check_may_go_on());
   if (!handle.token().is_open_for_writing) co_return ok();
+  const GuestState& guest = state_of(opening);
+  if (guest.is_holding && guest.is_overwritten && guard("overwritten_guest_stays_stopped")) {
+    co_return fail(Code::superseded,
+                   "another process has begun to write this image since the guest of process {0} "
+                   "last did. If they share it on purpose, run 'atsfs handoff IMAGE --here "
+                   "--unchecked --process {0}' and give that QEMU 'cont' again",
+                   handle.token().process.id);
+  }
   co_return co_await take_up(request, opening);
 }
 

@@ -15,7 +15,7 @@
 namespace atsfs::fuse {
 
 // For a guest that has no other descriptor of the file. `brings_memory` is by its command line.
-Task<Credential> first_credential(Filesystem& filesystem, Opening& opening, Process guest,
+Task<Credential> first_credential(Request request, Opening& opening, Process guest,
                                   bool brings_memory);
 // Before its locks change, for a guest that is about to write. If it has arrived, a file that it
 // has kept from every writer so far needs no ticket.

@@ -1,34 +1,39 @@
 #include "fuse/header_reads.h"
 
-#include <array>
-
 #include "machine/process.h"
 
 namespace atsfs::fuse {
 namespace {
 
-using Magic = std::array<uint8_t, 4>;
-constexpr Magic qcow2_magic{'Q', 'F', 'I', 0xfb};
-constexpr Duration look_period = 250ms;
-
-// Through the host's next incarnation, and with no lease, so that the guest can still be resumed.
-Task<Result<Magic>> read_magic(Request request, FileId file) {
-  const std::shared_ptr<Volume> volume = co_await request.volume();
-  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(file));
-  Magic magic{};
-  const iovec into{.iov_base = magic.data(), .iov_len = magic.size()};
-  const Result<uint64_t> read = co_await handle->read(0, Buffers(&into, 1));
-  (void)co_await handle->close();  // it has changed no content
-  CO_TRY(read);
-  co_return magic;
-}
+constexpr Duration look_period = 250ms, time_to_load_bitmaps = 10s;
 
 }  // namespace
 
+void note_header(Filesystem& filesystem, Opening& opening, std::span<const uint8_t> header) {
+  const Qcow2Tables tables = Qcow2Tables::named_by(header);
+  for (Opening* each : opening.of_its_process()) {
+    if (each->marks.qcow2_tables == tables && !tables.has_bitmaps) continue;
+    each->marks.qcow2_tables = tables;
+    if (tables.has_bitmaps)
+      each->marks.loads_bitmaps_until = filesystem.host.loop().now() + time_to_load_bitmaps;
+    filesystem.files.keep(*each);
+  }
+}
+
+void note_answer(Filesystem& filesystem, Opening& opening) {
+  Instant& until = opening.marks.loads_bitmaps_until;
+  if (until == Instant{} || filesystem.host.loop().now() < until) return;
+  until = {};
+  filesystem.files.keep(opening);
+}
+
+bool may_be_reopening(const Opening& opening, std::optional<uint64_t> read_offset) {
+  return opening.marks.loads_bitmaps_until != Instant{} ||
+         (read_offset && opening.marks.qcow2_tables.contain(*read_offset));
+}
+
 Task<bool> hold_header_read(Request request, Opening& opening) {
   if (!opening.may_be_resumed()) co_return false;
-  const Result<Magic> magic = co_await read_magic(request, opening.handle->id());
-  if (magic != qcow2_magic) co_return false;
   request.note.inheritances = 0;  // it may wait through any number of restarts
   EventLoop& core = request.filesystem.host.loop();
   while (opening.may_be_resumed() && !request.connection.stopping) {

@@ -116,6 +116,7 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   Instant link_is_seen{};
   if (lock.range == qemu_writes)
     link_is_seen = co_await host.link_watch().note_stop(*opening.handle);
+  co_await show_locks_that_outlast(opening, lock.owner, lock.range);
   CO_TRY(co_await unlock(opening, lock.owner, lock.range));
   const bool must_hear =
       opening.handle->takes_turns() || (is_qemus_byte(lock.range) && !is_excused(request, opening));

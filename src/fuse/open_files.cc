@@ -199,7 +199,8 @@ void OpenFiles::share(Opening& opening, SharedBounds bounds) {
 void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
   ATSFS_ASSERT(!opening.closing);
   shared.is_guests_disk = opening.access() == Access::exclusive;
-  shared.disk = &opening.disk;
+  const bool is_for_the_core = opening.marks.loads_bitmaps_until != Instant{};
+  shared.disk = is_for_the_core ? nullptr : &opening.disk;
   shared.changes = &opening.changes;
   shared.is_qemus = is_qemus(opening);
   shared.has_safe_sectors = opening.has_safe_sectors();

@@ -16,6 +16,7 @@ Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure
   if (user.token.guest.is_holding) co_return ok();
   holds_.draw(user);
   const LeaseRecord lease = lease_holder_.with_ended_holds();
+  CO_TRY(holds_.check_welcome(user, lease));
   const GuestState guest = Bid{user.token.guest, user.links}.as_shown_to(lease);
   const Ticket shown = guest.credential.ticket;
   const User* const source = find_source(user, guest.credential, lease);
@@ -75,9 +76,11 @@ Task<Status> HoldKeeper::renew(User& user) {
 
 Task<Status> HoldKeeper::clear_the_way(User& user) {
   CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
+  CO_TRY(holds_.check_welcome(user, lease_holder_.lease().record()));
   holds_.outdate_saves_beside(user);
   CO_TRY(co_await lease_holder_.amend_tickets(
       [&](LeaseRecord& next) { holds_.strike_for(user, next, lease_holder_.written_in()); }));
+  CO_TRY(holds_.check_welcome(user, lease_holder_.lease().record()));  // which may be newer now
   user.is_clear = holds_.ended() == 0 && user.token.guest.drawn == Ticket{};
   co_return ok();
 }

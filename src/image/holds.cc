@@ -1,6 +1,7 @@
 #include "image/holds.h"
 
 #include "lease/live_tickets.h"
+#include "lease/successor.h"
 #include "lease/ticket_rule.h"
 
 namespace atsfs {
@@ -18,12 +19,23 @@ void hold_without_a_lock(User& user) {
 }
 
 // A guest that has ever locked the file, or run on a socket, ends its hold as it is saved.
+bool stops_unseen(Users& users, const User& holder) {
+  auto takes_locks = [](const User* each) { return each->token.has_run || is_locking(*each); };
+  return std::ranges::none_of(users.of_the_same_guest(holder), takes_locks);
+}
+
 bool may_have_been_saved_unseen(Users& users, const User& holder) {
   const Ticket ticket = holder.token.guest.credential.ticket;
-  auto takes_locks = [](const User* each) { return each->token.has_run || is_locking(*each); };
-  return ticket != Ticket{} && ticket == plain_form(ticket) &&
-         std::ranges::none_of(users.of_the_same_guest(holder), takes_locks) &&
+  return ticket != Ticket{} && ticket == plain_form(ticket) && stops_unseen(users, holder) &&
          guard("neighbours_write_voids_a_save");
+}
+
+bool has_a_local_target(Users& users, const User& holder) {
+  return std::ranges::any_of(users, [&](const User& user) {
+    const GuestState& guest = user.token.guest;
+    return !guest.has_held && guest.credential.ticket != Ticket{} &&
+           guest.credential.ticket == holder.token.guest.credential.ticket;
+  });
 }
 
 void keep_ticket_from_saves(Users& users, Ticket ticket) {
@@ -110,6 +122,7 @@ void Holds::begin(User& user, const Finding& disk, Tenure tenure) {
 void Holds::take_drawn_ticket(const User& user, Tenure tenure) {
   amend(user, [&](GuestState& next) {
     next.links = {};
+    next.is_overwritten = false;
     next.credential = own(std::exchange(next.drawn, {}), tenure);
     next.is_holding = next.has_held = true;
     next.owes_its_hold = false;
@@ -223,11 +236,41 @@ void Holds::record(LeaseRecord& lease, Tenure written_in) const {
   if (is_of_no_use && find_holder_beside(nullptr)) show_a_holder(lease);
 }
 
-void Holds::outdate_saves_beside(const User& writer) {
+Status Holds::check_welcome(const User& user, const LeaseRecord& lease) {
+  const GuestState& guest = user.token.guest;
+  const bool boots = guest.credential.kind == Credential::Kind::needless && !guest.has_held &&
+                     user.token.program != Program::incoming_guest;
+  if (guest.credential.is_a_guests() && !boots) return ok();
+  const Incarnation successor = successor_of(lease, context_);
+  const bool is_named = successor && successor != context_.session.self();
+  auto may_be_migrating = [&](const User& other) {
+    return holds(other) && stops_unseen(users_, other) &&
+           (is_named || has_a_local_target(users_, other));
+  };
+  if (std::ranges::none_of(users_, may_be_migrating) || !guard("migration_keeps_newcomers_out"))
+    return ok();
+  return fail(Code::busy,
+              "a guest of this host is migrating with this image. If that has failed, end its "
+              "target and run 'atsfs handoff IMAGE --cancel'");
+}
+
+void Holds::recheck_tools() {
+  auto is_a_clear_tool = [](const User& user) {
+    return user.is_clear && !user.token.guest.credential.is_a_guests();
+  };
+  if (find_holder_beside(nullptr) && std::ranges::any_of(users_, is_a_clear_tool)) block_changes();
+}
+
+void Holds::outdate_saves_beside(User& writer) {
+  amend(writer, [](GuestState& next) { next.is_overwritten = false; });
+  const bool is_a_newcomer = std::exchange(writer.is_a_newcomer, false);
   for (const User& user : users_) {
-    if (holds(user) && !user.is_of_the_same_guest(writer) &&
-        may_have_been_saved_unseen(users_, user))
+    if (!holds(user) || user.is_of_the_same_guest(writer)) continue;
+    if (may_have_been_saved_unseen(users_, user))
       keep_ticket_from_saves(users_, user.token.guest.credential.ticket);
+    if (!is_a_newcomer || !stops_unseen(users_, user)) continue;
+    amend(user, [](GuestState& next) { next.is_overwritten = true; });
+    block_changes();  // so that its own next write is seen
   }
 }
 

@@ -49,8 +49,11 @@ class Holds {
   void forget_ended(size_t count);
   // Enters those, and shows a running guest's ticket in place of one that nobody can use.
   void record(LeaseRecord& lease, Tenure written_in) const;
-  // Before strike_for(). See lease/live_tickets.h.
-  void outdate_saves_beside(const User& writer);
+  // These three are for guests with no locks. See lease/live_tickets.h.
+  // Code::busy for a tool, or a guest that boots, beside one that may be migrating.
+  Status check_welcome(const User& user, const LeaseRecord& lease);
+  void recheck_tools();                     // a migration may have begun
+  void outdate_saves_beside(User& writer);  // before strike_for()
   // For a lease that record() has seen. `writer` is about to change the file's content.
   void strike_for(const User& writer, LeaseRecord& lease, Tenure written_in) const;
 

@@ -102,9 +102,13 @@ Task<Result<Credential>> redeem(Handle& any, Voucher voucher) {
 
 void show(Handle& handle, Credential credential) {
   const GuestState& guest = handle.token().guest;
+  Image& image = handle.image();
+  if (credential.kind == Credential::Kind::needless) {
+    image.lease_holder().holds().amend(handle.user(),
+                                       [](GuestState& next) { next.is_overwritten = false; });
+  }
   credential = guest.credential.replaced_by(credential);
   if (guest.is_holding || guest.credential == credential) return;
-  Image& image = handle.image();
   image.lease_holder().holds().amend(handle.user(), [&](GuestState& next) {
     next = {.credential = credential, .drawn = next.drawn};
   });
@@ -113,6 +117,7 @@ void show(Handle& handle, Credential credential) {
     user->is_clear = user->has_no_source = false;
     image.recall_shortcut(*user);
   }
+  image.lease_holder().holds().recheck_tools();
   image.watch_for_arrivals();
 }
 

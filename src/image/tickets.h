@@ -24,7 +24,8 @@ namespace atsfs::tickets {
 // this host as its successor.
 Task<Result<Credential>> redeem(Handle& any, Voucher voucher);
 
-// Replaces what the guest had to show. It does nothing to one that holds the file. A guest with no
+// Replaces what the guest had to show. One that holds the file keeps its ticket, and only
+// GuestState::is_overwritten is forgiven, by the operator's word. A guest with no
 // locks that shows a holder's ticket, and is open for writing, begins its own hold by itself once
 // that one has ended in order.
 void show(Handle& handle, Credential credential);

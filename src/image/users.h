@@ -25,6 +25,7 @@ struct User {
   uint32_t beginnings = 0;      // of a hold, that are under way and so need the writer lease
   bool is_stranded = false;     // its guest is losing the file, and lives on
   bool has_no_source = false;   // whose end an ArrivalWatch could wait for
+  bool is_a_newcomer = true;    // until the way is first cleared for it
   std::vector<LinkHash> links;  // that its guest has had before its first hold
   std::pair<Ticket, LinkHashes> published;
   const User* stands_in_for = nullptr;

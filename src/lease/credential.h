@@ -60,7 +60,8 @@ struct GuestState {
   bool shares = false;         // the disk with another guest, whose writes it expects
   // For its next hold. It is kept before the lease is written, and no change goes until that is.
   Ticket drawn;
-  LinkHashes links{};  // over which this hold may be migrating
+  LinkHashes links{};           // over which this hold may be migrating
+  bool is_overwritten = false;  // by a newcomer, since it last wrote: see live_tickets.h
 
   bool operator==(const GuestState&) const = default;
   bool awaits_its_first_hold() const {
@@ -69,7 +70,7 @@ struct GuestState {
 
   static void fields(auto& codec, auto& self) {
     codec(self.credential, self.is_holding, self.has_held, self.owes_its_hold, self.shares,
-          self.drawn, self.links);
+          self.drawn, self.links, self.is_overwritten);
   }
 };
 

@@ -3,6 +3,9 @@
 //
 // So such a guest's ticket then changes to its live form, as does that of each of its targets on
 // that host. A save is only ever given the plain form, which that write voids.
+//
+// The QEMU itself goes on after a save only if it has written since the newcomer first did, and so
+// has run beside it. Its switchover is as silent, so newcomers are kept out while it has a target.
 #pragma once
 
 #include "lease/token.h"

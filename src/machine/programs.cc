@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <charconv>
 #include <climits>
+#include <csignal>
 #include <thread>
 
 #include "machine/child_call.h"
@@ -31,9 +33,11 @@ Program program_at(std::string_view path) {
   return is_a_tool ? Program::qemu_tool : Program::other;
 }
 
-// This and the next are for a child, and allocate nothing.
-Program guest_started_by(const char* command_line) {
-  const FileDescriptor file(open(command_line, O_RDONLY));
+enum class Memory { unknown, fresh, incoming, loaded };
+
+// This and the rest are for a child, and allocate nothing.
+Memory memory_of(int directory) {
+  const FileDescriptor file(openat(directory, "cmdline", O_RDONLY));
   char bytes[4096], word[16];
   size_t length = 0, words = 0;
   ssize_t count = 0;
@@ -45,19 +49,44 @@ Program guest_started_by(const char* command_line) {
       }
       std::string_view whole(word, std::exchange(length, 0));
       if (whole.starts_with("--")) whole.remove_prefix(1);
-      if (whole == "-incoming" || whole == "-loadstate") return Program::incoming_guest;
+      if (whole == "-incoming") return Memory::incoming;
+      if (whole == "-loadstate") return Memory::loaded;
       ++words;
     }
   }
-  return count == 0 && words > 0 ? Program::guest : Program::unknown;
+  return count == 0 && words > 0 ? Memory::fresh : Memory::unknown;
 }
 
-Program program_of(const char* executable, const char* command_line) {
+Program guest_in(int directory) {
+  const Memory memory = memory_of(directory);
+  if (memory == Memory::unknown) return Program::unknown;
+  return memory == Memory::fresh ? Program::guest : Program::incoming_guest;
+}
+
+Program program_in(int directory) {
   char path[PATH_MAX];
-  const ssize_t length = readlink(executable, path, sizeof path);
+  const ssize_t length = readlinkat(directory, "exe", path, sizeof path);
   if (length <= 0) return Program::unknown;
   const Program program = program_at({path, size_t(length)});
-  return program == Program::guest ? guest_started_by(command_line) : program;
+  return program == Program::guest ? guest_in(directory) : program;
+}
+
+bool catches_sigterm(int directory) {
+  constexpr std::string_view heading = "\nSigCgt:\t";
+  const FileDescriptor file(openat(directory, "status", O_RDONLY));
+  char bytes[8192];
+  const std::string_view status(bytes,
+                                std::max<ssize_t>(read(file.number(), bytes, sizeof bytes), 0));
+  const size_t place = status.find(heading);
+  uint64_t caught = 0;
+  if (place != status.npos)
+    std::from_chars(status.begin() + place + heading.size(), status.end(), caught, 16);
+  return caught >> (SIGTERM - 1) & 1;
+}
+
+Startup startup_in(int directory) {
+  if (catches_sigterm(directory)) return Startup::over;
+  return memory_of(directory) == Memory::loaded ? Startup::loads_state : Startup::under_way;
 }
 
 }  // namespace
@@ -101,28 +130,36 @@ Task<Program> Programs::as_a_guest(Process process, pid_t thread, uid_t user) {
   co_return program;
 }
 
+Task<Startup> Programs::startup_of(pid_t thread, uid_t user) {
+  const std::optional<int> answer =
+      co_await ask(thread, user, [](int directory) { return int(startup_in(directory)); });
+  co_return answer && *answer <= int(Startup::over) ? Startup(*answer) : Startup::under_way;
+}
+
 Task<Program> Programs::look_at(pid_t thread, uid_t user, Evidence evidence) {
+  const std::optional<int> answer = co_await ask(thread, user, [evidence](int directory) {
+    return int(evidence == Evidence::executable ? program_in(directory) : guest_in(directory));
+  });
+  // Any other number says that the child was killed.
+  co_return answer && *answer <= int(Program::incoming_guest) ? Program(*answer) : Program::unknown;
+}
+
+Task<std::optional<int>> Programs::ask(pid_t thread, uid_t user, std::function<int(int)> question) {
   const Instant deadline = runtime_.now() + patience;
   while (!has_room_for(user)) {
-    if (runtime_.now() >= deadline) co_return Program::unknown;
+    if (runtime_.now() >= deadline) co_return std::nullopt;
     co_await runtime_.sleep(5ms);
   }
   const std::shared_ptr<Look> look = looks_.emplace_back(std::make_shared<Look>(user));
-  std::thread([look, evidence, executable = fmt::format("/proc/{}/exe", thread),
-               command_line = fmt::format("/proc/{}/cmdline", thread)] {
+  std::thread([look, question, path = fmt::format("/proc/{}", thread)] {
     isolate_this_thread();
-    look->answer = call_in_a_child([&] {
-      return int(evidence == Evidence::executable
-                     ? program_of(executable.c_str(), command_line.c_str())
-                     : guest_started_by(command_line.c_str()));
-    });
+    look->answer = call_in_a_child([&] { return question(open(path.c_str(), O_PATH)); });
   }).detach();
   for (Duration rest = 200us; !look->has_ended(); rest = std::min<Duration>(2 * rest, 5ms)) {
-    if (runtime_.now() >= deadline) co_return Program::unknown;
+    if (runtime_.now() >= deadline) co_return std::nullopt;
     co_await runtime_.sleep(rest);
   }
-  if (look->answer > int(Program::incoming_guest)) co_return Program::unknown;  // it was killed
-  co_return Program(look->answer.load());
+  co_return look->answer.load();
 }
 
 }  // namespace atsfs

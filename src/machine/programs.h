@@ -4,6 +4,7 @@
 // wait for that is bounded, and so are the children that have not come back.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -12,6 +13,13 @@
 #include "machine/process.h"
 
 namespace atsfs {
+
+// How far a QEMU has come. It opens the disks of its command line before it catches SIGTERM.
+enum class Startup {
+  under_way,    // or it cannot be read
+  loads_state,  // likewise under way, with -loadstate
+  over,
+};
 
 class Programs {
  public:
@@ -22,6 +30,7 @@ class Programs {
   // By its command line alone, which is a sign and no proof: Program::incoming_guest if that has
   // -incoming or -loadstate, Program::unknown if it cannot be read, and otherwise Program::guest.
   Task<Program> as_a_guest(Process process, pid_t thread, uid_t user);
+  Task<Startup> startup_of(pid_t thread, uid_t user);
 
  private:
   struct Look;
@@ -29,6 +38,8 @@ class Programs {
   enum class Evidence { executable, command_line_alone };
 
   Task<Program> look_at(pid_t thread, uid_t user, Evidence evidence);
+  // What `question` returns in a child. It is given the thread's directory in /proc.
+  Task<std::optional<int>> ask(pid_t thread, uid_t user, std::function<int(int)> question);
   bool has_room_for(uid_t user);
 
   Runtime& runtime_;

@@ -144,6 +144,7 @@ def call(command, kind, byte):
 image = os.open(sys.argv[1], os.O_RDWR)
 for byte in (100, 101, 103, 201, 203):
     call(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, byte)
+for byte in (100, 101, 103, 201, 203):
     assert call(fcntl.F_OFD_GETLK, fcntl.F_WRLCK, 300 + 2 * (byte % 100) - byte) == fcntl.F_UNLCK
 call(fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 101)
 """

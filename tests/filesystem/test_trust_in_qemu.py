@@ -63,6 +63,26 @@ def test_it_is_kept_out_by_one_too_and_keeps_its_own_until_it_ends(cast):
     wait_until(lambda: remote.ask(LOCK_ALL) is None, "the guest's lock to end")
 
 
+@pytest.mark.parametrize("way", ["it never has one", "it unlocks", "it closes a descriptor"])
+def test_a_lock_with_no_lease_on_a_guests_writing_descriptor_is_seen_at_once(cast, monkeypatch, way):
+    host, peer = cast.lab().hosts
+    path = create(host.mount / "image")
+    remote = cast.holder(peer.mount / "image")
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "executable", str(executable("qemu-system-x86_64")))
+        guest = cast.holder(path)
+    guest.do("import struct; ask = lambda f, what, kind, byte: fcntl.fcntl(f, what, struct.pack('hhqqi4x', kind, 0, byte, 1, 0))")
+    for byte in [100] if way == "it never has one" else [100, 101]:
+        guest.do(f"ask(f, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, {byte})")
+    guest.do("ask(f, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, 200)")
+    if way == "it unlocks":
+        guest.do("ask(f, fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 101)")
+    if way == "it closes a descriptor":
+        guest.do("g = os.open('image', os.O_RDONLY); ask(g, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, 100); os.close(f)")
+        guest.do("ask(g, fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 101)")  # which waits for that close
+    assert remote.ask(LOCK_ALL) is not None
+
+
 @pytest.mark.parametrize("more", ["", ",read-only=on"])
 def test_a_migration_needs_no_write_of_the_lock_record(cast, more):
     def disk(host):

@@ -58,16 +58,18 @@ def test_but_not_if_the_other_has_only_read(cast, way):
     writing(restore(cast, way(there, locking="off"), saved), "B")
 
 
-def test_a_paused_target_is_refused_once_another_has_written_beside_its_source(cast):
+def test_nobody_writes_beside_the_source_of_a_paused_target(cast):
     lab = cast.lab()
     here, there = images(lab)
     source = writing(cast.qemu(blockdev(here, locking="off")))
     vouch(lab, there, "--from", "h0")
     target = paused_target(cast, blockdev(there, locking="off"))
     assert source.migrates_to(target, tcp_address())
-    writing(cast.qemu(blockdev(here, locking="off")), "B").quit()
+    second = cast.qemu(blockdev(here, locking="off"))
+    assert not second.writes("B", MiB)
+    second.kill()
     source.quit()
-    assert_is_refused(target, there)
+    assert not target.qmp("cont") and target.reads("A", MiB) and target.writes("C", MiB)
 
 
 @both_ways

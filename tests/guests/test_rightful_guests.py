@@ -101,6 +101,8 @@ def test_a_target_is_not_refused_when_another_guest_of_its_shared_disk_is_saved(
     target = cast.target(disk)
     assert not other.qmp("migrate", uri="exec:cat >/dev/null")
     wait_until(lambda: other.status() == "postmigrate", "the save", 120)
+    assert other.qmp("cont")  # it has never been seen to run beside the writer
+    lab.atsfs("handoff", lab.hosts[0].mount / "disk", "--here", "--unchecked", "--process", other.process.pid)
     assert not other.qmp("cont")
     first.migrates_to(target)
     assert comes_true(lambda: target.status() == "running", 8)

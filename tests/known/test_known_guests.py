@@ -3,7 +3,7 @@
 import time
 
 from bare_qemu import blockdev
-from cast import create, peek, vouch
+from cast import create, vouch
 
 from known_issues import expect, known_issue
 from mounted import MiB, run
@@ -38,18 +38,6 @@ def test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk(cast):
 def save(guest, path):
     assert not guest.qmp("migrate", uri=f"exec:cat >{path}.part; mv {path}.part {path}")
     wait_until(lambda: guest.status() == "postmigrate" and path.exists(), "the save", 120)
-
-
-@known_issue("a saved QEMU with no locks cannot be told from one that shares its disk")
-def test_a_saved_guest_without_locks_does_not_go_on_after_a_boot_on_its_host(cast):
-    lab = cast.lab(hosts=1)
-    here, = images(lab)
-    first = writing(cast.qemu(blockdev(here, locking="off")))
-    save(first, lab.directory / "saved")
-    writing(cast.qemu(blockdev(here, locking="off")), "B").quit()
-    if not first.qmp("cont"):
-        first.writes("C", MiB)
-    expect(peek(here, MiB) == b"B", "a stale guest has written")
 
 
 @known_issue("a restored guest with no locks holds its image only from its first write")

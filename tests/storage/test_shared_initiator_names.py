@@ -117,6 +117,35 @@ def test_a_spare_must_reach_each_of_the_fenced_hosts_portals_once(make_site):
     assert not site.late_writes_land()
 
 
+def reuse_the_slot(site, **options):
+    other = site.machine("kvm3", "kvm3", **options)
+    assert other.mounts()
+    other.stop()
+
+
+def test_nor_does_a_reused_slot_excuse_it(make_site):
+    site = make_site("initiator", portals=2, fencing=["--max-hosts", "2"])
+    site.fence_with_writes_on_their_way()
+    reuse_the_slot(site)
+    spare = site.machine("kvm2", "kvm1", site.urls[1:])
+    assert not spare.mounts() and "a portal that this machine does not reach" in spare.log_text()
+    spare.url = ",".join(site.urls)
+    assert spare.mounts()
+    spare.stop()
+    spare.url = site.urls[1]
+    assert spare.mounts()
+    assert not site.late_writes_land()
+
+
+@pytest.mark.parametrize("guard", ["", "reused_slot_is_remembered"], ids=["remembered", "forgotten"])
+def test_an_older_hosts_sessions_are_found_after_its_slot_was_reused(make_site, guard):
+    site = make_site("name", fencing=["--max-hosts", "2"])
+    site.fence_with_writes_on_their_way(without_guard="isid_follows_the_name")
+    reuse_the_slot(site, without_guard=guard)
+    assert site.machine("kvm2", "kvm1").mounts()
+    assert site.late_writes_land() == bool(guard)
+
+
 @pytest.mark.parametrize("array, name, fencing", [
     ("nexus", "kvm2", []), ("nexus", "kvm1", []), ("name", "kvm2", []), ("name", "kvm1", []), ("lio", "kvm2", []),
     ("nexus", "kvm2", ["--fencing", "timed", "--max-io-delay", "1s"])])
