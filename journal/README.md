@@ -92,6 +92,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Tickets on the mount and on file exports](tickets-on-files.md)
 - [Faults of files that no host can cure](what-no-host-can-cure.md)
 - [Seeing a migration's connection without a poll](seeing-a-connection.md)
+- [The last bugs of tickets](last-bugs-of-tickets.md)
+- [Restarting a dead host's domains](restarting-domains.md)
 - [Migrations of real guests under faults](ticket-campaign.md)
 
 ## Speed

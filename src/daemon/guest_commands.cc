@@ -3,7 +3,9 @@
 #include <functional>
 
 #include "daemon/daemon.h"
+#include "image/image.h"
 #include "image/tickets.h"
+#include "lease/file_records.h"
 #include "lease/live_tickets.h"
 
 namespace atsfs {
@@ -136,6 +138,31 @@ Task<Result<Json>> can_migrate(Daemon* daemon, Json request) {
   co_return Json::object();
 }
 
+// A holder that has been silent for the grace is taken over, as for a guest that starts.
+Task<Result<Json>> find_writer(Image& image) {
+  Registry& registry = image.context().registry;
+  HostSession& session = image.context().session;
+  CO_ASSIGN(const FileRecords before, co_await read_file(session, image.id()));
+  CO_TRY(co_await registry.refresh(before.lease.writer));
+  if (is_being_written(before.lease, registry))
+    CO_TRY(co_await registry.need_and_await(before.lease.writer));
+  CO_ASSIGN(const FileRecords records, co_await read_file(session, image.id()));
+  const LeaseRecord& lease = records.lease;
+  CO_TRY(co_await registry.refresh(lease.writer));
+  const bool is_held = is_being_written(lease, registry);
+  co_return Json{{"holder", is_held ? Json(registry.peer(lease.writer.slot).record.name) : Json()},
+                 {"is_lost", !is_held && is_unreleased(lease)}};
+}
+
+Task<Result<Json>> need_writer(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(file));
+  const Result<Json> writer = co_await find_writer(handle->image());
+  (void)co_await handle->close();  // it has changed no content
+  co_return writer;
+}
+
 }  // namespace
 
 void add_guest_commands(Daemon& daemon) {
@@ -143,6 +170,7 @@ void add_guest_commands(Daemon& daemon) {
   daemon.add_command("cancel_handoff", std::bind_front(cancel_handoff, &daemon));
   daemon.add_command("vouch", std::bind_front(vouch, &daemon));
   daemon.add_command("ticket", std::bind_front(list_tickets, &daemon));
+  daemon.add_command("need_writer", std::bind_front(need_writer, &daemon));
   daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
 }
 

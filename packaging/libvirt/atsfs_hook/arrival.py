@@ -13,6 +13,7 @@ from xml.dom import minidom
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
+from . import definitions
 from .commands import can_migrate, complaint_of
 from .domains import MARK_NAMESPACE, Mark, Process, written_images
 
@@ -98,9 +99,20 @@ def vouch(event: str, mark: Mark | None, disk: str, image: str, answer: dict) ->
                         f"'atsfs handoff {image} --here --unchecked' here")
 
 
+def refuse_if_moved(name: str, domain: Element) -> None:
+    """A boot from an old definition can spoil the disks that the domain has now."""
+    for answer in map(can_migrate, written_images(domain).values()):
+        path = f"{answer.get('mountpoint')}/{definitions.DIRECTORY}/{answer.get('host')}/{name}{definitions.MOVED}"
+        if answer["volume"] and definitions.is_of(path, domain.findtext("uuid")):
+            sys.exit(f"{name} was restarted on another host, so its definition here may be out of date. "
+                     f"Undefine it or, if you know better, remove {path}")
+
+
 def prepare(name: str, domain: Element) -> None:
     note = take_note(name)
     leave_note(name, objection="")
+    if "event" not in note:
+        refuse_if_moved(name, domain)
     for disk, image in written_images(domain).items():
         answer = can_migrate(image, "--from-any")
         if answer.get("is_drained"):

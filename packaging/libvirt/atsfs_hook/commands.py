@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -35,6 +36,16 @@ def can_migrate(image: str, *options: str) -> dict:
     if answer and answer["can_migrate"]:
         answer["volume"] = answer["volume"] or ""
     return answer or {"volume": None, "can_migrate": False, "problem": "atsfs cannot be asked about it"}
+
+
+def ask_about_image(answer: dict, command: str) -> dict:
+    """Asks the daemon of can_migrate()'s `answer`, with no process. The result is empty if it refuses."""
+    with socket.socket(socket.AF_UNIX) as daemon:
+        daemon.settimeout(PATIENCE_SECONDS)
+        daemon.connect(answer["control_socket"])
+        daemon.sendall(json.dumps({"command": command, "inode": answer["inode"]}).encode() + b"\n")
+        with daemon.makefile() as reply:
+            return json.loads(reply.readline()).get("result", {})
 
 
 def detach(command: list[str]) -> None:

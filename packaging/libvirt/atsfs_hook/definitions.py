@@ -1,14 +1,21 @@
 """Keeps each running domain's XML on its volumes, as .domains/HOST/NAME.xml, for when HOST dies.
 
 Each host writes only in its own directory, so a stale domain cannot replace the XML of the real one.
+The exception is recovery.py, which leaves these:
+
+    HOST/NAME.starting   HOST has claimed the domain, by renaming its XML to this
+    HOST/NAME.failed     that start has failed, and HOST is where the domain was lost
+    HOST/NAME.moved      another host has claimed it from HOST, whose own definition is out of date
 """
 
 import contextlib
 import os
 from collections.abc import Iterator
+from pathlib import Path
 from xml.etree import ElementTree
 
 DIRECTORY = ".domains"
+KEPT, STARTING, FAILED, MOVED = ".xml", ".starting", ".failed", ".moved"
 
 
 @contextlib.contextmanager
@@ -44,11 +51,18 @@ def drop(mountpoint: str, host: str, name: str) -> None:
         os.unlink(f"{directory}/{host}/{name}.xml")
 
 
+def is_of(path: str | Path, uuid: str | None) -> bool:
+    try:
+        return ElementTree.parse(path).findtext("uuid") == uuid
+    except (FileNotFoundError, NotADirectoryError, ElementTree.ParseError):
+        return False
+
+
 def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None) -> None:
     """For a domain that holds its image here, and so runs on no other host."""
     with directory_on(mountpoint) as directory:
-        for other in set(os.listdir(directory)) - {host}:
-            path = f"{directory}/{other}/{name}.xml"
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError, ElementTree.ParseError):
-                if ElementTree.parse(path).findtext("uuid") == uuid:
-                    os.unlink(path)
+        paths = [f"{directory}/{other}/{name}{kind}" for other in set(os.listdir(directory)) - {host}
+                 for kind in (KEPT, STARTING, FAILED)]
+        for path in (*paths, f"{directory}/{host}/{name}{FAILED}", f"{directory}/{host}/{name}{MOVED}"):
+            if is_of(path, uuid):
+                Path(path).unlink(missing_ok=True)

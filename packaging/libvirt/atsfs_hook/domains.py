@@ -10,6 +10,9 @@ from xml.etree.ElementTree import Element
 EXPORTS = "metadata/{urn:atsfs:libvirt}exports/{urn:atsfs:libvirt}export"
 # libvirt keeps only one element of each namespace.
 MARK_NAMESPACE = "urn:atsfs:libvirt:hosts"
+# With this element a dead host's domain runs again within a minute. It is off because it boots a
+# guest unasked, and has a silent host taken over after the grace. See journal/restarting-domains.md.
+RESTART = "metadata/{urn:atsfs:libvirt:restart}restart"
 VIRSH = ["virsh", "--connect", "qemu:///system"]
 RUNNING = Path("/run/libvirt/qemu")
 

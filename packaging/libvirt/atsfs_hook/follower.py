@@ -4,8 +4,8 @@ libvirt calls no hook when a domain's disks change, and none when it gets a new 
 process stays behind, with a thread for each domain, and a stalled volume holds up only its own.
 """
 
-import json
-import socket
+import contextlib
+import os
 import subprocess
 import syslog
 import threading
@@ -15,10 +15,11 @@ from xml.etree.ElementTree import Element
 
 from . import definitions
 from .arrival import with_mark
-from .commands import PATIENCE_SECONDS, can_migrate, detach
+from .commands import ask_about_image, can_migrate, detach
 from .disk_lists import list_of, write_list
 from .domains import MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, read_status, running_names, written_images
 
+LABEL = "trusted.atsfs.domain"
 TICK_SECONDS = 0.1
 # A new ticket mostly comes just after libvirt has noted some change. At other times we ask seldom.
 ALERT_SECONDS, POLL_SECONDS, RETRY_SECONDS = 1, 1, 2
@@ -26,12 +27,7 @@ ALERT_SECONDS, POLL_SECONDS, RETRY_SECONDS = 1, 1, 2
 
 def guests_of(answer: dict) -> list[dict]:
     """Renews can_migrate()'s "guests" from the daemon's memory, with no process and no read of the LUN."""
-    with socket.socket(socket.AF_UNIX) as daemon:
-        daemon.settimeout(PATIENCE_SECONDS)
-        daemon.connect(answer["control_socket"])
-        daemon.sendall(json.dumps({"command": "ticket", "inode": answer["inode"]}).encode() + b"\n")
-        with daemon.makefile() as reply:
-            return json.loads(reply.readline()).get("result", {}).get("guests", [])
+    return ask_about_image(answer, "ticket").get("guests", [])
 
 
 def virsh(domain: Element, command: str, *arguments: str) -> list[str]:
@@ -71,6 +67,7 @@ class Run:
         self.kept: dict[tuple[str, str], bytes] = {}  # the XML, by mountpoint and host
         self.kept_for = b""  # the live XML from which that was made
         self.swept: set[tuple[str, str]] = set()  # where no other host has the XML any more
+        self.labelled: set[str] = set()
 
     def update(self, domain: Element) -> None:
         images = written_images(domain)
@@ -88,6 +85,16 @@ class Run:
             output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
             self.keep_definition(domain, held)
+            self.label({image for image, answer in self.answers.items()
+                        if (answer.get("mountpoint"), answer.get("host")) in held})
+
+    def label(self, images: set[str]) -> None:
+        """Only for `atsfs info`, so a failure does not matter."""
+        for image in images - self.labelled:
+            with contextlib.suppress(OSError):
+                if LABEL not in os.listxattr(image) or os.getxattr(image, LABEL) != self.name.encode():
+                    os.setxattr(image, LABEL, self.name.encode())
+        self.labelled |= images
 
     def guest_on(self, image: str) -> dict:
         """What the image's daemon knows of this domain, if anything."""

@@ -1,7 +1,8 @@
 """Resumes, after a takeover, the domains that have <atsfs:resume/> in their metadata.
 
 libvirt calls no hook at an I/O error. So one process stays behind while any such domain runs. With
-end-if-taken='yes' it ends those whose disk another host has taken.
+end-if-taken='yes' it ends those whose disk another host has taken. <atsfs:restart/> implies
+both, since its domain may have been started elsewhere.
 """
 
 import os
@@ -10,8 +11,8 @@ import time
 from collections.abc import Iterator
 from xml.etree.ElementTree import Element
 
-from .commands import answer_of
-from .domains import VIRSH, Process, read_status, running_names, written_images
+from .commands import answer_of, can_migrate
+from .domains import RESTART, VIRSH, Process, read_status, running_names, written_images
 
 # With this element a domain goes on after a takeover with no operator, and with end-if-taken one
 # that never can is cleared away; neither gain was measured. They are off because they act on a
@@ -28,42 +29,63 @@ def guests(*arguments: str) -> list[dict]:
     return answer_of("resume", *arguments).get("guests", [])
 
 
+def asks_for_it(domain: Element) -> bool:
+    return domain.find(RESUME) is not None or domain.find(RESTART) is not None
+
+
+def is_to_end_if_taken(domain: Element) -> bool:
+    return domain.find(f"{RESUME}[@end-if-taken='yes']") is not None or domain.find(RESTART) is not None
+
+
 def resumable_domains() -> dict[str, Element]:
     """libvirt's record of each running domain that asks to be resumed, by its name."""
     return {name: status for name in running_names()
-            if (status := read_status(name)) is not None and status.find(f"domain/{RESUME}") is not None}
+            if (status := read_status(name)) is not None and any(map(asks_for_it, status.iterfind("domain")))}
 
 
-def resume_suspended(domains: dict[str, Element], refused: set[Process]) -> Iterator[str]:
-    """Yields the names of those that it has resumed."""
-    waiting = {}  # of each mountpoint: the birth of each suspended guest, with each of its paths
+def mountpoint_of(image: str, known: dict[str, str]) -> str:
+    """It is "" on other storage, and while that is not known."""
+    if image not in known and (answer := can_migrate(image))["volume"] is not None:
+        known[image] = answer["mountpoint"] or ""
+    return known.get(image, "")
+
+
+def resume_suspended(domains: dict[str, Element], refused: set[Process],
+                     mountpoints: dict[str, str] | None = None) -> Iterator[str]:
+    """Yields the names of those that it has resumed. `mountpoints` is a cache, by image."""
+    mountpoints = {} if mountpoints is None else mountpoints
+    waiting = {"": set()}  # of each mountpoint: the birth of each suspended guest, with each of its paths
     for name, status in domains.items():
-        wish, process = status.findall(f"domain/{RESUME}")[0], Process.of(status)
-        mountpoint = wish.get("mountpoint", "")
-        if mountpoint not in waiting:
-            waiting[mountpoint] = {(guest["birth"], os.path.normpath(f"{mountpoint}/{file['path']}"))
-                                   for guest in guests("--list", mountpoint) for file in guest["files"]}
-        if not waiting[mountpoint] or not process or process in refused:
+        domain, process = status.findall("domain")[0], Process.of(status)
+        if not process or process in refused:
             continue
-        # Any other program may have the image open too, and be refused for a file of its own.
-        images = {os.path.realpath(image) for image in written_images(status.findall("domain")[0]).values()}
-        for image in sorted(path for path in images if (process.birth, path) in waiting[mountpoint])[:1]:
+        images = {}  # one on each volume, since each needs a resume
+        for image in written_images(domain).values():
+            mountpoint = mountpoint_of(image, mountpoints)
+            if mountpoint not in waiting:
+                waiting[mountpoint] = {(guest["birth"], os.path.normpath(f"{mountpoint}/{file['path']}"))
+                                       for guest in guests("--list", mountpoint) for file in guest["files"]}
+            # Any other program may have the image open too, and be refused for a file of its own.
+            if waiting[mountpoint] and (process.birth, os.path.realpath(image)) in waiting[mountpoint]:
+                images[mountpoint] = image
+        for image in images.values():
             answers = [guest for guest in guests(image) if guest["birth"] == process.birth]
             states = {guest["state"] for guest in answers}
             if "resumed" in states:
                 yield name
             elif "refused" in states:
                 refused.add(process)
-                if process.among(answers).get("taken") and wish.get("end-if-taken") == "yes":
+                if process.among(answers).get("taken") and is_to_end_if_taken(domain):
                     subprocess.run([*VIRSH, "destroy", name])
 
 
 def watch() -> None:
     resumed_at: dict[str, float] = {}
     refused: set[Process] = set()
+    mountpoints: dict[str, str] = {}
     while domains := resumable_domains():
         refused &= set(map(Process.of, domains.values()))
-        for name in resume_suspended(domains, refused):
+        for name in resume_suspended(domains, refused, mountpoints):
             resumed_at[name] = time.monotonic()
         for name, status in domains.items():
             is_due = name in resumed_at and time.monotonic() < resumed_at[name] + PAUSE_MAY_FOLLOW_SECONDS

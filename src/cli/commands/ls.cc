@@ -1,4 +1,5 @@
 #include "cli/file_report.h"
+#include "cli/lost_files.h"
 
 namespace atsfs::cli {
 namespace {
@@ -6,7 +7,7 @@ namespace {
 using check::FileView;
 
 struct Options : ReportOptions {
-  std::string holder;
+  std::string holder, lost_by;
 };
 
 bool is_held_by(const FileView& file, const std::string& host) {
@@ -43,6 +44,11 @@ Task<Result<int>> list_files(const Options& options, const check::FileQuery& que
   if (std::ranges::any_of(files, &FileView::is_damaged)) {  // one bad read is not damage
     CO_ASSIGN(files, co_await check::survey_files(reader, query));
   }
+  if (!options.lost_by.empty()) {
+    CO_TRY(co_await require_known_host(reader, options.lost_by));
+    CO_ASSIGN(const auto lost, co_await find_lost_files(reader, options.lost_by));
+    std::erase_if(files, [&](const FileView& file) { return !lost.contains(file.id.index); });
+  }
   OrderedJson list = OrderedJson::array();
   Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
   for (const FileView& file : files) {
@@ -70,6 +76,9 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_scope_options(app, *options);
   app.add_option("--holder", options->holder, "Only the files that this host holds")
+      ->type_name("HOST");
+  app.add_option("--lost-by", options->lost_by,
+                 "Only those that this host was writing when it died, and nobody has taken since")
       ->type_name("HOST");
   add_examples(app, {"atsfs ls /mnt/vms", "atsfs ls /mnt/vms/templates",
                      "atsfs ls /mnt/vms --holder kvm17 --json"});

@@ -1,0 +1,35 @@
+# Restarting a dead host's domains
+
+**The problem.** Nothing listed a dead host's guests once it was taken over, and nothing started them. Hosts share only the LUN.
+
+## What counts as lost
+
+The hook keeps each running domain's XML in its host's directory. That alone is no proof: a host can die before it drops the XML of a guest that has ended, and a boot from
+old XML can ruin a disk. The lease is proof. A takeover does not touch it, so it names its last writer until another comes, and needs no new record.
+The price is that `ls --lost-by` forgets a file once somebody has taken it.
+
+## Only one survivor
+
+| Option | Outcome |
+|---|---|
+| All start it, and QEMU's lock decides | A guest on a socket starts without its lease, so twins would boot. Two may each get one of two disks. |
+| The recoverer of the takeover starts all | One host gets 125 guests, and it may have no libvirt. |
+| A lock file for each domain | It excludes, but keeps no state. A start that fails has released the lease, and the domain no longer looks lost. |
+| **Rename the XML into the claimant's directory** | Chosen. One rename wins, and the new name says that a start is owed, also if the claimant dies. |
+
+A domain with disks on two volumes is claimed on that of its first. Hosts claim four at a time, so the work spreads with no plan.
+
+## Within a minute
+
+A host that nobody needs is taken over only after 120 s. `atsfs evict` would be quicker, but the watcher would then decide by `atsfs hosts`, which compares clocks: one
+wrong clock and a stall of 3 s would fence a healthy host. To try QEMU's lock would count as a use of the image, and cost a fenced guest its resume. So the watcher only tells its
+daemon that it needs the image's writer, and the daemon's own count of the grace decides. TIMES
+
+## The host that comes back
+
+Its own definition is old, and may be marked for autostart. The claimant leaves a note in that host's directory, by which the hook refuses the boot.
+Peers leave a live host's domains to it, since only it can tell a guest that has ended from one that waits for a resume.
+
+## In Python
+
+`atsfs vm` runs the hook, which already knows a domain's disks. In C++ that would be written twice, and nothing here is on a guest's path.

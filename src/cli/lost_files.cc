@@ -1,0 +1,31 @@
+#include "cli/lost_files.h"
+
+#include <algorithm>
+
+#include "check/reading/catalog.h"
+#include "check/views/survey.h"
+#include "lease/lease_rules.h"
+
+namespace atsfs::cli {
+
+Task<Result<std::set<FileIndex>>> find_lost_files(const check::Reader& reader, std::string host) {
+  CO_ASSIGN(const check::Catalog catalog, co_await check::Catalog::read(reader));
+  CO_ASSIGN(const check::HostSurvey survey, co_await check::survey_hosts(reader));
+  auto is_answering = [&](Incarnation life) {
+    return std::ranges::any_of(survey.hosts, [&](const check::HostView& view) {
+      return view.incarnation == life && view.slot.state == SlotState::live && !view.is_silent;
+    });
+  };
+  const HostTag tag = tag_of_host(reader.geometry(), host);
+  std::set<FileIndex> lost;
+  for (const auto& [index, entry] : catalog.files()) {
+    if (!entry.is_in_use()) continue;
+    const LeaseRecord& lease = entry.lease->record;
+    if (lease.last_holder == tag && is_unreleased(lease) &&
+        (lease.is_abandoned || !is_answering(lease.writer)))
+      lost.insert(index);
+  }
+  co_return lost;
+}
+
+}  // namespace atsfs::cli
