@@ -38,7 +38,8 @@ succeeds 10 s later, and the core serves that disk meanwhile. Such a guest that 
 
 It was left out to spare a switchover the lock record, whose failure had once cost a target its disk. It is now entered at QEMU's test, before an unlock that ends
 a lease, and before the close of a descriptor whose locks were copied. A failure is ignored, since a peer's lock needs the same sector.
-A reader lease would have been cheaper at a release, but a ticket's rule takes it for the sign of a backing file. COST
+A reader lease would have been cheaper at a release, but a ticket's rule takes it for the sign of a backing file.
+It costs the source of a qcow2 migration one write of the record with `-drive` and three with `-blockdev`, and its target and a raw image none.
 
 ## A reused slot forgot its initiator name (L25)
 

@@ -10,10 +10,10 @@ constexpr Duration look_period = 250ms, time_to_load_bitmaps = 10s;
 }  // namespace
 
 void note_header(Filesystem& filesystem, Opening& opening, std::span<const uint8_t> header) {
-  const Qcow2Tables tables = Qcow2Tables::named_by(header);
+  const Qcow2Parts tables = Qcow2Parts::named_by(header);
   for (Opening* each : opening.of_its_process()) {
-    if (each->marks.qcow2_tables == tables && !tables.has_bitmaps) continue;
-    each->marks.qcow2_tables = tables;
+    if (each->marks.qcow2_parts == tables && !tables.has_bitmaps) continue;
+    each->marks.qcow2_parts = tables;
     if (tables.has_bitmaps)
       each->marks.loads_bitmaps_until = filesystem.host.loop().now() + time_to_load_bitmaps;
     filesystem.files.keep(*each);
@@ -29,7 +29,7 @@ void note_answer(Filesystem& filesystem, Opening& opening) {
 
 bool may_be_reopening(const Opening& opening, std::optional<uint64_t> read_offset) {
   return opening.marks.loads_bitmaps_until != Instant{} ||
-         (read_offset && opening.marks.qcow2_tables.contain(*read_offset));
+         (read_offset && opening.marks.qcow2_parts.contain(*read_offset));
 }
 
 Task<bool> hold_header_read(Request request, Opening& opening) {

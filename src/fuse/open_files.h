@@ -18,7 +18,7 @@
 #include "base/semaphore.h"
 #include "fuse/cached_pages.h"
 #include "fuse/guest_files.h"
-#include "fuse/qcow2_tables.h"
+#include "fuse/qcow2_parts.h"
 #include "fuse/shared_openings.h"
 #include "fuse/user_quota.h"
 #include "guest/host.h"
@@ -48,7 +48,7 @@ struct Marks {
   uint64_t path_hash = 0;  // of the file, as its guest first opened that
   // What its last seek to the end was told, until one of QEMU's locks has vouched for that.
   std::optional<uint64_t> sought_end;
-  Qcow2Tables qcow2_tables;       // by the header that its guest has last read
+  Qcow2Parts qcow2_parts;         // by the header that its guest has last read
   Instant loads_bitmaps_until{};  // or longer, if its guest has had no answer since
 };
 

@@ -71,7 +71,7 @@ Task<Status> assign(Request request, Opening& opening, Process process, Program 
   const auto earlier = std::ranges::find_if(opening.file.openings, has_shown);
   if (earlier != opening.file.openings.end()) {
     opening.marks.path_hash = earlier->marks.path_hash;
-    opening.marks.qcow2_tables = earlier->marks.qcow2_tables;
+    opening.marks.qcow2_parts = earlier->marks.qcow2_parts;
   } else if (as_a_guest) {
     credential = co_await first_credential(request, opening, process, as_a_guest != Program::guest);
     opening.marks.is_yet_to_seek = true;

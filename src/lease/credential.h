@@ -56,12 +56,12 @@ struct GuestState {
   Credential credential;  // once it has held the file, that of its own latest hold
   bool is_holding = false;
   bool has_held = false;
-  bool owes_its_hold = false;  // it has booted beside a silent host
-  bool shares = false;         // the disk with another guest, whose writes it expects
+  bool owes_its_hold = false;   // it has booted beside a silent host
+  bool shares = false;          // the disk with another guest, whose writes it expects
+  bool is_overwritten = false;  // by a newcomer, since it last wrote: see live_tickets.h
   // For its next hold. It is kept before the lease is written, and no change goes until that is.
   Ticket drawn;
-  LinkHashes links{};           // over which this hold may be migrating
-  bool is_overwritten = false;  // by a newcomer, since it last wrote: see live_tickets.h
+  LinkHashes links{};  // over which this hold may be migrating
 
   bool operator==(const GuestState&) const = default;
   bool awaits_its_first_hold() const {
@@ -70,7 +70,7 @@ struct GuestState {
 
   static void fields(auto& codec, auto& self) {
     codec(self.credential, self.is_holding, self.has_held, self.owes_its_hold, self.shares,
-          self.drawn, self.links, self.is_overwritten);
+          self.drawn, self.links);
   }
 };
 

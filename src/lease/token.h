@@ -92,6 +92,7 @@ struct Token {
     codec(self.guest, self.has_run, self.has_handed_over);
     codec(self.is_open_for_writing, self.was_open_for_writing, self.is_guests, self.has_let_go,
           self.has_written);
+    codec(self.guest.is_overwritten);
   }
 };
 

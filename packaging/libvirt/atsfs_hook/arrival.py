@@ -99,25 +99,23 @@ def vouch(event: str, mark: Mark | None, disk: str, image: str, answer: dict) ->
                         f"'atsfs handoff {image} --here --unchecked' here")
 
 
-def refuse_if_moved(name: str, domain: Element) -> None:
+def refuse_if_moved(name: str, domain: Element, answer: dict) -> None:
     """A boot from an old definition can spoil the disks that the domain has now."""
-    for answer in map(can_migrate, written_images(domain).values()):
-        path = f"{answer.get('mountpoint')}/{definitions.DIRECTORY}/{answer.get('host')}/{name}{definitions.MOVED}"
-        if answer["volume"] and definitions.is_of(path, domain.findtext("uuid")):
-            sys.exit(f"{name} was restarted on another host, so its definition here may be out of date. "
-                     f"Undefine it or, if you know better, remove {path}")
+    path = f"{answer.get('mountpoint')}/{definitions.DIRECTORY}/{answer.get('host')}/{name}{definitions.MOVED}"
+    if answer["volume"] and definitions.is_of(path, domain.findtext("uuid")):
+        sys.exit(f"{name} was restarted on another host, so its definition here may be out of date. "
+                 f"Undefine it or, if you know better, remove {path}")
 
 
 def prepare(name: str, domain: Element) -> None:
     note = take_note(name)
     leave_note(name, objection="")
-    if "event" not in note:
-        refuse_if_moved(name, domain)
     for disk, image in written_images(domain).items():
         answer = can_migrate(image, "--from-any")
         if answer.get("is_drained"):
             sys.exit(f"{image}: this host is drained, and takes no guests; 'atsfs host undrain' ends that")
         if "event" not in note:  # a boot, or a revert, in which libvirt puts back the disk too
+            refuse_if_moved(name, domain, answer)
             complaint_of("handoff", image, "--here", "--unchecked")
             continue
         if objection := vouch(note["event"], note["mark"] and Mark(**note["mark"]), disk, image, answer):

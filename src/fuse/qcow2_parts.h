@@ -7,11 +7,11 @@
 
 namespace atsfs::fuse {
 
-struct Qcow2Tables {
-  // Empty unless `header` is a qcow2 image's.
-  static Qcow2Tables named_by(std::span<const uint8_t> header);
+struct Qcow2Parts {
+  // Empty unless it is the header of a qcow2 image.
+  static Qcow2Parts named_by(std::span<const uint8_t> bytes);
 
-  bool operator==(const Qcow2Tables&) const = default;
+  bool operator==(const Qcow2Parts&) const = default;
   bool contain(uint64_t offset) const;
 
   // The first cluster, the L1 table, the table of refcounts, and that of snapshots.
