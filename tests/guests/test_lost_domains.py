@@ -104,7 +104,7 @@ def test_two_operators_recover_a_dead_host_at_once_and_each_domain_starts_once(m
 
 @pytest.mark.parametrize("on_a_socket", [False, True], ids=["file", "socket"])
 def test_one_survivor_restarts_the_domain_that_asks_for_it_and_so_does_the_next(make_site, on_a_socket):
-    site = make_site(3, on_a_socket)
+    site = make_site(2 if on_a_socket else 3, on_a_socket)
     dead, *survivors = site.hosts
     site.define_and_start(dead, "vm", RESTART)
     if not on_a_socket:

@@ -29,7 +29,8 @@ class KeptDomain:
 
     def is_on_a_copy(self) -> bool:
         """On a copy of the LUN every host looks dead, and the XML names the original's disks."""
-        return not any(Path(os.path.realpath(image)).is_relative_to(self.mountpoint) for image in self.images().values())
+        paths = (Path(os.path.realpath(image)) for image in self.images().values())
+        return not any(path.is_relative_to(self.mountpoint) for path in paths)
 
     def asks_for_a_restart(self) -> bool:
         return self.domain.find(RESTART) is not None
@@ -73,13 +74,11 @@ def domains_of(mountpoint: str, host: str, kinds: tuple[str, ...] = (KEPT, START
     """In the order in which to start them. What a stale domain has kept after its restart is left out."""
     found = []
     with directory_on(mountpoint) as directory, contextlib.suppress(FileNotFoundError, NotADirectoryError):
-        files = set(os.listdir(f"{directory}/{host}"))
-        for name, kind in map(os.path.splitext, sorted(files)):
-            if kind not in kinds or name in but:
+        for path in sorted(Path(directory, host).iterdir()):
+            if path.suffix not in kinds or path.stem in but:
                 continue
             with contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
-                domain = ElementTree.parse(f"{directory}/{host}/{name}{kind}").getroot()
-                has_moved = name + MOVED in files and is_of(f"{directory}/{host}/{name}{MOVED}", domain.findtext("uuid"))
-                if kind != KEPT or not has_moved:
-                    found.append(KeptDomain(mountpoint, host, name, kind, domain))
+                domain = ElementTree.parse(path).getroot()
+                if path.suffix != KEPT or not is_of(path.with_suffix(MOVED), domain.findtext("uuid")):
+                    found.append(KeptDomain(mountpoint, host, path.stem, path.suffix, domain))
     return sorted(found, key=KeptDomain.priority)

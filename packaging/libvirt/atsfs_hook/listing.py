@@ -29,7 +29,7 @@ def print_domains(mountpoint: str, form: str) -> int:
         return {mountpoint + file["path"]: file["holder"] for file in ask("ls", mountpoint, *options)["files"]}
 
     hosts, states, holder_of = hosts_with_definitions(mountpoint), states_of_hosts(mountpoint), files()
-    domains = []
+    domains: list[dict] = []
     for host in hosts:
         lost = None
         for kept in domains_of(mountpoint, host):

@@ -54,7 +54,8 @@ def resume_suspended(domains: dict[str, Element], refused: set[Process],
                      mountpoints: dict[str, str] | None = None) -> Iterator[str]:
     """Yields the names of those that it has resumed. `mountpoints` is a cache, by image."""
     mountpoints = {} if mountpoints is None else mountpoints
-    waiting = {"": set()}  # of each mountpoint: the birth of each suspended guest, with each of its paths
+    # Of each mountpoint: the birth of each suspended guest, with each of its paths.
+    waiting: dict[str, set[tuple[int, str]]] = {"": set()}
     for name, status in domains.items():
         domain, process = status.findall("domain")[0], Process.of(status)
         if not process or process in refused:
