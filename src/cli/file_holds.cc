@@ -31,7 +31,9 @@ Result<bool> lock_as_qemu(int file, ByteRange byte, const std::string& path) {
 
 Error being_written(const std::string& path) {
   return {Code::busy,
-          path + " is being written. Stop its guest first; `atsfs ls` names the holder"};
+          path +
+              " is being written. Stop its guest first; `atsfs ls` names the holder. If that "
+              "host is dead, run `atsfs evict`"};
 }
 
 Status keep_writers_out(int file, const std::string& path) {

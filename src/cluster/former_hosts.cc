@@ -18,7 +18,7 @@ Task<Status> remember_former_host(HostSession& session, SlotRecord slot, uint64_
   for (uint64_t step = 0; step <= former_hosts; ++step) {
     Claim<SlotRecord> place(session, former_host_table + (slot.key + step) % former_hosts);
     const Result<bool> written = co_await place.try_write(slot, ClaimedSector::Damage::overwrite);
-    if (failed_with(written, Code::damaged)) continue;  // it is an earlier volume's
+    if (failed_with(written, Code::damaged)) continue;  // some other record has strayed there
     CO_ASSIGN(bool is_stored, written);
     if (!is_stored && (!may_have_left_a_name(place.record()) || step == former_hosts)) {
       CO_ASSIGN(is_stored, co_await place.try_write(slot));

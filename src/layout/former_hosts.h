@@ -4,12 +4,13 @@
 // The table is a place that the tables of no shape reach. A sector with no slot in it is free.
 #pragma once
 
+#include "layout/marks.h"
 #include "layout/slot.h"
 
 namespace atsfs {
 
 inline constexpr uint64_t former_hosts = 256;
-inline constexpr Sector former_host_table{superblock_copy_address.value - former_hosts};
+inline constexpr Sector former_host_table{format_mark_address.value - former_hosts};
 static_assert(any_slot_table + round_up(most_slots, any_slot_table) +
                   most_slots * events_per_slot <=
               former_host_table.value);

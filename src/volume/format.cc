@@ -4,7 +4,6 @@
 
 #include "claim/fencing.h"
 #include "layout/file.h"
-#include "layout/former_hosts.h"
 #include "layout/marks.h"
 #include "layout/region.h"
 #include "layout/slot.h"
@@ -244,7 +243,7 @@ Task<Status> wipe(HostSession& session, Extent extent) {
 // The superblocks go first, so that a crash leaves no volume rather than half of one. A host
 // registers before it reads the superblock, so it either finds none or has a key by then.
 Task<Status> end_old_volume(HostSession& session, std::optional<Key> key, const OldHosts& hosts) {
-  CO_TRY(co_await wipe(session, {former_host_table, former_hosts + page_sectors}));
+  CO_TRY(co_await wipe(session, {superblock_copy_address, page_sectors}));
   CO_TRY(co_await wipe(session, {superblock_address, any_slot_table}));
   if (key) CO_TRY(co_await preempt_others(session.device(), *key));
   if (hosts.drain == 0s) co_return ok();
