@@ -14,7 +14,7 @@ from test_tickets import save
 
 FIELDS = {"header": None, "l1": 40, "refcounts": 48, "snapshots": 64, "bitmaps": None}
 BITMAPS_EXTENSION = bytes.fromhex("23852875")
-SPARE_OFFSET, SPARE_BYTES = 32768, 28672  # in the header's cluster. No other write has this length.
+SPARE_OFFSET, SPARE_BYTES = MiB - 65536, 28672  # in a free cluster. No other write has this length.
 
 
 def first_sector(lab, path):
