@@ -39,7 +39,8 @@ and a feature bit would have been switched on by `atsfs upgrade`. A write of zer
 ## Resizing
 
 `atsfs resize` goes the same way. It cannot be a truncate, which would cut off an append that came first. And the mount believes that under one lease only it changes a size,
-so a growth by command changes the file's `WriteMark`. If the daemon dies within half a second of that, a program that appends through an open descriptor could still land at the old end.
+so a growth by command changes the file's `WriteMark`. A first version counted those in memory, and a restart just afterwards let an append land at the old end.
+Now a second `touch` record goes before the new size, and the mark follows the root's `write_count`.
 
 ## Measured
 

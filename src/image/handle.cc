@@ -135,13 +135,11 @@ bool Handle::is_leased() const { return !is_suspended() && image_->try_read().ha
 WriteMark Handle::write_mark() const {
   if (!image_->content()) return {};
   const Lease& lease = image_->lease_holder().lease();
-  if (lease.is_foreground_writer()) {
-    // `atsfs resize` counts as a write by a host that has no slot.
-    const uint32_t growths = image_->content()->growths_by_command();
-    return {lease.tenure().value, growths ? Incarnation{{UINT16_MAX}, growths} : Incarnation{}};
-  }
   const RootPage& root = image_->content()->root();
-  return {root.write_count, root.last_writer};
+  if (!lease.is_foreground_writer()) return {root.write_count, root.last_writer};
+  // Within a tenure only `atsfs resize` moves this, as if a host with no slot had written.
+  const uint32_t once_touched = root.write_count + (root.last_writers_tenure != lease.tenure());
+  return {lease.tenure().value, {{UINT16_MAX}, once_touched}};
 }
 
 const Token& Handle::token() const {

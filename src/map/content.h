@@ -94,9 +94,8 @@ class Content {
   Task<Status> reserve(uint64_t offset, uint64_t length, bool keep_size);
   Task<Status> zero(uint64_t offset, uint64_t length, ZeroMode mode, bool keep_size);
   Task<Status> truncate(uint64_t size);
-  // Makes the file at least so long, through no front end. Those tell by the count.
+  // Makes the file at least so long, through no front end. Those tell by `write_count`.
   Task<Status> grow_by_command(uint64_t size);
-  uint32_t growths_by_command() const { return growths_by_command_; }
   // Zeroes whatever a crash or a failed write may have left beyond the end of the file. Under a
   // snapshot that can need a block, for which only the second waits.
   Task<Status> scrub();
@@ -195,7 +194,6 @@ class Content {
   std::set<uint64_t> growing_;  // the turns of the writes that are landing beyond the end
   std::list<Growth> growths_;   // oldest first
   uint64_t growing_writes_ = 0;
-  uint32_t growths_by_command_ = 0;
   uint64_t failed_end_ = 0;  // the furthest of such a write that has failed since the last scrub
   Signal grown_;
   std::atomic<WallTime> written_at_;

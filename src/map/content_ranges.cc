@@ -69,9 +69,18 @@ Task<Status> Content::extend(uint64_t end) {
 
 Task<Status> Content::grow_by_command(uint64_t size) {
   CO_TRY(check_range(size, 0));
+  CO_TRY(co_await scrub_before_growing(size));
+  auto ticket = co_await ranges_.shared(size - 1, size);
+  CO_TRY(co_await map_->prepare_step());
+  CO_TRY(check_extension(size));
+  if (size > root().size) {
+    // In this order and in one step, so that nobody finds the new size with the old count.
+    const Duration now = session_.runtime().wall_time().time_since_epoch();
+    map_->commit({.change = Change::touch, .value = uint64_t(now.count())});
+    map_->commit({.change = Change::resize, .value = size});
+  }
   note_write(session_.runtime().wall_time());
-  CO_TRY(co_await retry_while_dry([=, this] { return extend(size); }));
-  ++growths_by_command_;
+  for (Growth& growth : growths_) growth.size_without = std::max(growth.size_without, size);
   co_return co_await map_->written();
 }
 

@@ -26,3 +26,17 @@ def test_it_refuses_what_would_do_harm(pair, here, there):
         assert result.returncode == 1 and reason in result.stderr, result
     pair.atsfs("resize", there / "raw", "2M")
     assert (here / "raw").stat().st_size == 2 * MiB
+
+
+def test_an_append_finds_the_new_end_after_a_restart(cast):
+    host = cast.lab(hosts=1, size="2G").hosts[0]
+    disk = host.mount / "disk"
+    writer = cast.holder(disk, "os.O_RDWR | os.O_CREAT | os.O_APPEND").do("os.write(f, b'a')")
+    inode, expected = disk.stat().st_ino, b"a"
+    for size in (MiB, 2 * MiB, 3 * MiB):
+        writer.do("os.close(f); f = os.open('disk', os.O_RDWR | os.O_APPEND); os.write(f, b'b')")
+        host.call("resize", inode=inode, size=size)
+        host.kill_daemon().start()  # before the mount has looked at the size again
+        writer.do("os.write(f, b'c'); os.fsync(f)")
+        expected = (expected + b"b").ljust(size, b"\0") + b"c"
+        assert disk.read_bytes() == expected
