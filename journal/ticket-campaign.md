@@ -1,7 +1,8 @@
 # Migrations of real guests under faults
 
 **The question.** Do tickets keep every stale guest out, and leave every rightful one its disk, while hosts fail? The goal was 2,000 live
-migrations. **The run recorded here made only 431**, since the machine's load was 130 to 320 on 32 cores. It found no stale write, and one way to lose a guest.
+migrations. **The first run made only 431**, since the machine's load was 130 to 320 on 32 cores. It found no stale write, and one way to lose a guest.
+[Later runs made 2,600](#2600-migrations), on four builds, with no stale write and no guest lost.
 
 ## The method
 
@@ -62,3 +63,36 @@ with no failure. Its unfinished journeys have no verdict.
 The short form was then repeated over all nine ways, at loads of up to 280. **34 of 36 journeys passed,** with 136 migrations. Two never began, as libvirtd took over a minute
 to start. Beside them, 20 of 20 runs of the histories with migrations or file exports passed.
 [The review](reviews/changed-histories-and-campaign.md) has the change to libvirtd's start, and what the campaign lets pass.
+
+## 2,600 migrations
+
+104 journeys of 25 migrations each passed, at loads of 11 to 80. No stale guest wrote, no guest was lost, and no migration failed without a fault.
+The journeys that were under way or queued when the first build's run was stopped have no verdict, and are not counted.
+
+| Way | Attempts | Migrations | Failed in a fault | Faults | Stale guests tried |
+|---|---:|---:|---:|---:|---:|
+| mount | 447 | 375 | 22 | 248 | 232 |
+| mount, qcow2 | 444 | 375 | 22 | 246 | 241 |
+| mount, no locks | 420 | 350 | 25 | 234 | 214 |
+| file export | 365 | 325 | 1 | 208 | 207 |
+| file export, no locks | 366 | 325 | 2 | 208 | 189 |
+| socket | 422 | 375 | 3 | 240 | 238 |
+| libvirt, mount | 189 | 175 | 14 | 93 | 7 |
+| libvirt, file export | 163 | 150 | 13 | 80 | 6 |
+| libvirt, socket | 150 | 150 | 0 | 72 | 6 |
+| in all | 2,966 | 2,600 | 102 | 1,629 | 1,340 |
+
+The other 264 attempts were called off. Bugs were mended as the runs went on, so **only 825 migrations had every fix.** Nine rightful guests before those needed
+more than `resume` and `cont`:
+
+| The build, with each fix above it | Migrations | Refused until the logged command | Waited for the end of a stale QEMU |
+|---|---:|---:|---:|
+| As before | 400 | 0 | 2 |
+| [A socket's fenced switchover](bugs/socket-guest-lost-at-a-fenced-switchover.md), and [no poll of a Unix socket](seeing-a-connection.md) | 1,000 | 3 | 3 |
+| [A fenced guest's locks](bugs/fenced-guests-locks-keep-its-successor-out.md) | 375 | 1 | 0 |
+| [A fenced source's links](bugs/fenced-source-publishes-no-link.md) | 825 | 0 | 0 |
+
+From the second build on, migrations with locks were no longer slowed. No guest under libvirt arrived paused, so that known issue was neither met nor mended.
+
+**A pass shows less than it seems to.** The first build could lose a socket's guest in a window of some 10 ms, and no journey hit that. Directed tests,
+which stall the one command, found it at once.
