@@ -6,14 +6,13 @@
 
 #include "layout/marks.h"
 #include "layout/slot.h"
+#include "layout/status_page.h"
 
 namespace atsfs {
 
-inline constexpr uint64_t former_hosts = 256;
+inline constexpr uint64_t former_hosts = 112;
 inline constexpr Sector former_host_table{format_mark_address.value - former_hosts};
-static_assert(any_slot_table + round_up(most_slots, any_slot_table) +
-                  most_slots * events_per_slot <=
-              former_host_table.value);
+static_assert(status_page_table.value + most_slots <= former_host_table.value);
 
 // A version that does not know the feature has not said which name it had.
 inline bool may_have_left_a_name(const SlotRecord& slot) {
