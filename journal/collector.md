@@ -35,6 +35,17 @@ the last would close a gap over a version and bring rolled-back zeros into sight
 - **The table is written after a raise,** when gaps close. The models have no journal, but a reader on another host could lay an old `open`
   from a gap over its leaves, and load the new table afterwards.
 
+## Space on real writes
+
+Traces of ext4 were played through the mount, with a snapshot before each phase. A write was left out if its phase had written all its pages
+already, and the database's phase came without its loading. Each figure is what arithmetic on the traces had predicted.
+
+| | Install | Add servers | Upgrade | A day of logs | A second | 1,000 transactions |
+|---|---:|---:|---:|---:|---:|---:|
+| New MiB | 1,053 | 618 | 647 | 169 | 180 | 940 |
+
+The maps took 26 MiB. Deleting all six snapshots gave 934 MiB back in 0.7 s, on an array with no added latency, and left one block for each MiB ever written.
+
 ## What went wrong
 
 - A deletion sets the flag, and then writes the table. The collector ran in between, could do nothing under the old table, and went to rest
@@ -51,3 +62,8 @@ writes still had 88 blocks zeroed. Versions now have regions of their own, which
 after a minute without use, or when space is short. The scenario allows 8 blocks, and the storm on real processes zeroed none.
 
 Poison in every block would cost the simulation gigabytes. It puts it into a block just before the first command that could show it.
+
+## Requests under many snapshots
+
+Each request used to list and sort its MiB's versions. Now it finds the newest in one pass. `./dev bench many-snapshots` gave 0.82 of
+the plain rate for reads before and 1.1 after, and 0.95 and 0.93 for overwrites. The machine was so busy that single rounds fell to 0.72, so this shows no gain yet.

@@ -1,5 +1,7 @@
 #include "tests/simulation/crashes/crash_operations.h"
 
+#include "volume/snapshots.h"
+
 namespace atsfs::sim {
 namespace {
 
@@ -139,6 +141,15 @@ Act takeover(Stage& stage) {
   return [&] { stage.begin(stage.client(0).evict(stage.life(3))); };
 }
 
+// The snapshot alone reads one page of a block in a peer's region, and the image reads the rest.
+Act collect(Stage& stage) {
+  CheckedFile& file = migrated_image(stage);
+  stage.must(stage.cluster.volume(0).snapshots().create({file.id()}, "old"));
+  stage.must(file.write(0, page_bytes));
+  settle(stage);
+  return [&] { stage.begin(stage.cluster.volume(0).snapshots().remove(file.id(), "old")); };
+}
+
 constexpr CrashOperation operations[] = {
     {"mount", mount},           {"unmount", unmount},
     {"claim", claim},           {"first_write", first_write},
@@ -146,6 +157,7 @@ constexpr CrashOperation operations[] = {
     {"truncate", truncate},     {"create", create},
     {"unlink", unlink},         {"rename", rename},
     {"handoff", handoff},       {"takeover", takeover},
+    {"collect", collect},
 };
 
 }  // namespace
