@@ -87,8 +87,7 @@ mask is still empty, and the new version would hide it.
 
 ### Smaller ones
 
-- New versions take zeroed blocks from the pool. The format allows dirty ones, which would spare the zeroing after a night's
-  snapshots. That needs a change to the pool, and tests that poison blocks.
+- New versions take [dirty blocks](collector.md#dirty-blocks).
 - Part of a page is merged with the older data, which is read twice, side by side. With one read, a misread became permanent.
 - A trim over a snapshot can need a map block. It lets go of its range, waits for space, and starts again. A truncate does not
   wait: its size stands, and the next change clears the rest.
@@ -129,6 +128,6 @@ a wide `discard` is of one entry; `drop` leaves discarded blocks to the tidier, 
 ## Not built
 
 - **Clones:** a root with an origin gives `Code::unsupported` (`Epochs::load`). To lift that, teach the origin to `read_scattered`, `locate_in_versions`, `may_have_data`, `has_data`, `seek`, `skip_holes` and every bound by `mapped_end`. A daemon refuses to delete a file that has a named snapshot, and deleting one discards its closing ones. `check` and the repair know nothing of origins. clone.pml and early_answer.pml are not in spec/.
-- **Speed:** versions take zeroed blocks, not dirty ones, so no test poisons blocks yet. A worker declines a first write that spans two MiB. Replay loads wide leaves one run at a time. TSan has not seen versions.
+- **Speed:** a worker declines a first write that spans two MiB. Replay loads wide leaves one run at a time. TSan has not seen versions.
 - On a full volume, a truncate under a snapshot succeeds, and then every change of that file gets ENOSPC until a block is free.
 - A restart that gives an untouched file with versions straight back leaves it `unclean`, so a reservation beyond its end is freed, as after a takeover (journal/bugs/a-restart-scrubbed-versions-before-its-journal.md).
