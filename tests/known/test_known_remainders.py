@@ -11,7 +11,8 @@ from known_issues import expect, known_issue
 from mounted import MiB, run
 from processes import wait_until
 from san import San
-from test_known_hosts import FIRST_JOURNAL, SAVE
+from test_known_arrays import FIRST_JOURNAL
+from test_known_hosts import SAVE
 from test_quick_migrations import send_unseen
 from test_stale_guests import images, writing
 from test_tickets import tcp_address
