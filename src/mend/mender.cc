@@ -36,14 +36,20 @@ Task<Status> clear_events(Job job) {
   co_return ok();
 }
 
-Task<Status> rebuild(Kind kind, Job job) {
+Task<Status> mend_slots(Job job, RollCall& roll_call) {
+  CO_TRY(co_await shut_out_the_owners(job));
+  CO_TRY(co_await roll_call.hear_latecomers(job.drafts));
+  co_return co_await rebuild_slots(job);
+}
+
+Task<Status> rebuild(Kind kind, Job job, RollCall& roll_call) {
   switch (kind) {
     case Kind::superblock:
       return rebuild_superblock(job);
     case Kind::copy:
       return rebuild_copy(job);
     case Kind::slots:
-      return rebuild_slots(job);
+      return mend_slots(job, roll_call);
     case Kind::events:
       return clear_events(job);
     case Kind::regions:
@@ -132,8 +138,12 @@ Task<> Mender::watch_slots() {
     if (!beside || !beside->unreadable().empty()) continue;
     spdlog::warn("this host's slot cannot be read, so it is written again");
     reached("unreadable_own_slot_zeroed");
-    (void)co_await session_.zero(page->unreadable(), Lane::control);
+    const Status zeroed = co_await session_.zero(page->unreadable(), Lane::control);
     context_.heartbeat.announce_soon();
+    // If that has not helped, the peers need the page left alone to take this host over.
+    const auto after = co_await TablePage::read(session_, page_of(own), Lane::control);
+    if (zeroed && after && is_unreadable(after->at(own)) && guard("futile_zeros_are_not_repeated"))
+      beats_lost = -int(session_.patience() / session_.beat_interval());
   }
 }
 
@@ -251,7 +261,7 @@ Task<Status> Mender::attempt(Sector page, Loss loss, std::vector<std::string>& d
   std::vector<std::string> said;
   Status rebuilt;
   if (!drafts.addresses().empty())
-    rebuilt = co_await rebuild(kind, {context_, reader, drafts, loss, said});
+    rebuilt = co_await rebuild(kind, {context_, reader, drafts, loss, said}, roll_call_);
   if (rebuilt)
     said.insert(said.begin(), fmt::format("mended the {} at sector {}", name_of(kind), page));
   is_recount_due_ |= kind == Kind::slots;

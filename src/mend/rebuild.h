@@ -5,6 +5,7 @@
 #include "check/reading/reader.h"
 #include "map/context.h"
 #include "mend/drafts.h"
+#include "mend/recollection.h"
 
 namespace atsfs::mend {
 
@@ -24,6 +25,9 @@ struct Job {
 
 // Before anything is written.
 Status check_superblock_is_ours(const TablePage& found, const Geometry& geometry);
+// A bit for each sector of the page that is an inode, and could be rebuilt from this host's copy.
+Task<Result<uint8_t>> prove_copies(HostSession& session, const Recollection& recollection,
+                                   Sector page);
 // Whether zeros can be written over an unreadable page at no loss, should it be readable after all.
 // `remembered` is that of a MendingAnswer.
 Task<Result<bool>> can_rebuild_files(const check::Reader& reader, const TablePage& found,
@@ -32,6 +36,7 @@ Task<Result<bool>> can_rebuild_xattrs(const check::Reader& reader, const TablePa
 
 Task<Status> rebuild_superblock(Job job);
 Task<Status> rebuild_copy(Job job);
+Task<Status> shut_out_the_owners(Job job);  // of the slots, before the next
 Task<Status> rebuild_slots(Job job);
 Task<Status> rebuild_regions(Job job);
 Task<Status> rebuild_files(Job job);

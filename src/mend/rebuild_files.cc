@@ -1,5 +1,6 @@
 #include <set>
 
+#include "base/hooks.h"
 #include "check/reading/maps.h"
 #include "check/reading/name_index.h"
 #include "layout/set_aside.h"
@@ -137,7 +138,33 @@ Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::N
   co_return fail(Code::damaged, "no host knows the name of file {}", index);
 }
 
+Task<Result<bool>> can_rebuild_inode(const check::Reader& reader, const check::NameIndex& names,
+                                     FileIndex index, std::optional<InodeRecord> copy) {
+  CO_ASSIGN(FileEvidence evidence, co_await read_evidence(reader, index));
+  CO_ASSIGN(evidence.entries, entries_for(names, index));
+  evidence.copy = std::move(copy);
+  co_return inode_after(evidence, reader.geometry()).has_value();
+}
+
 }  // namespace
+
+Task<Result<uint8_t>> prove_copies(HostSession& session, const Recollection& recollection,
+                                   Sector page) {
+  std::map<Sector, InodeRecord> copies;
+  for (Sector address = page; address < page + page_sectors; ++address) {
+    if (const auto* copy = recollection.inode(address)) copies.emplace(address, copy->record);
+  }
+  uint8_t proved = 0;
+  if (copies.empty()) co_return proved;
+  CO_ASSIGN(const auto reader, co_await check::Reader::open(session.runtime(), session.device()));
+  CO_ASSIGN(const auto names, co_await check::NameIndex::read(reader));
+  for (const auto& [address, copy] : copies) {
+    const FileIndex index = file_of(reader.geometry(), address);
+    CO_ASSIGN(const bool serves, co_await can_rebuild_inode(reader, names, index, copy));
+    proved |= (serves || !guard("copy_is_proved_before_zeros")) << (address - page);
+  }
+  co_return proved;
+}
 
 Task<Result<bool>> can_rebuild_files(const check::Reader& reader, const TablePage& found,
                                      uint8_t remembered) {
@@ -146,9 +173,8 @@ Task<Result<bool>> can_rebuild_files(const check::Reader& reader, const TablePag
   for (Sector address : found.damaged()) {
     const FileIndex index = file_of(geometry, address);
     if (address != geometry.inode(index) || remembered >> (address - found.first()) & 1) continue;
-    CO_ASSIGN(FileEvidence evidence, co_await read_evidence(reader, index));
-    CO_ASSIGN(evidence.entries, entries_for(names, index));
-    if (!inode_after(evidence, geometry)) co_return false;
+    CO_ASSIGN(const bool needs_no_copy, co_await can_rebuild_inode(reader, names, index, {}));
+    if (!needs_no_copy) co_return false;
   }
   co_return true;
 }

@@ -21,7 +21,9 @@ Task<Status> rebuild_regions(Job job) {
   for (Sector address : job.drafts.addresses()) {
     const RegionIndex index{uint32_t(address - geometry.region_table)};
     if (index.value >= geometry.regions) co_return fail(more_is_damaged());
-    const RegionRecord region{.tenure = {1}, .used = census.mapped.bitmap_of(geometry, index)};
+    // A replay that starts too early must not take an old record for one of a new tenure.
+    const Tenure tenure{uint32_t((1 << 30) + job.session().runtime().random() % (1 << 30))};
+    const RegionRecord region{.tenure = tenure, .used = census.mapped.bitmap_of(geometry, index)};
     CO_TRY(co_await job.drafts.finish(address, region));
   }
   co_return ok();

@@ -24,6 +24,19 @@ Task<Result<std::set<Key>>> find_stray_keys(ImageContext& context) {
   co_return strays;
 }
 
+Task<Result<uint32_t>> last_ended_in(const check::Reader& reader, SlotIndex slot) {
+  const Extent extent{reader.geometry().event({slot, 0}), events_per_slot};
+  CO_ASSIGN(const auto events, co_await reader.table<EventRecord>(extent));
+  uint32_t last = 0;
+  for (const auto& event : events) {
+    if (!event) co_return fail(more_is_damaged());
+    last = std::max(last, event->record.victim.number);
+  }
+  co_return last;
+}
+
+}  // namespace
+
 // A host that lives writes its slot again within a grace, and a joiner finds one. Whoever has a key
 // and no slot after that is shut out. The reset is for those whose keys were gone already.
 Task<Status> shut_out_the_owners(Job job) {
@@ -45,21 +58,7 @@ Task<Status> shut_out_the_owners(Job job) {
   co_return co_await session.flush(Lane::metadata);
 }
 
-Task<Result<uint32_t>> last_ended_in(const check::Reader& reader, SlotIndex slot) {
-  const Extent extent{reader.geometry().event({slot, 0}), events_per_slot};
-  CO_ASSIGN(const auto events, co_await reader.table<EventRecord>(extent));
-  uint32_t last = 0;
-  for (const auto& event : events) {
-    if (!event) co_return fail(more_is_damaged());
-    last = std::max(last, event->record.victim.number);
-  }
-  co_return last;
-}
-
-}  // namespace
-
 Task<Status> rebuild_slots(Job job) {
-  CO_TRY(co_await shut_out_the_owners(job));
   CO_TRY(co_await job.drafts.load());
   for (Sector address : job.drafts.addresses()) {
     const SlotIndex slot{uint16_t(address - job.geometry().slot_table)};

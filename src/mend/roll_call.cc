@@ -1,8 +1,7 @@
 #include "mend/roll_call.h"
 
-#include <set>
-
 #include "base/hooks.h"
+#include "mend/rebuild.h"
 #include "mend/testimony.h"
 
 namespace atsfs::mend {
@@ -74,8 +73,10 @@ Task<Result<MendingAnswer>> RollCall::answer(MendingCall call) {
   if (!call.has_drafts) {
     CO_ASSIGN(const TablePage found, co_await TablePage::read(session_, page));
     given.can_read = found.unreadable().empty();
-    for (uint32_t index = 0; index < page_sectors; ++index)
-      given.remembered |= (recollection_.inode(page + index) != nullptr) << index;
+    if (kind == Kind::files && !given.can_read) {
+      const auto proved = co_await prove_copies(session_, recollection_, page);
+      given.remembered = session_.watch(proved).value_or(0);
+    }
     co_return given;
   }
 
@@ -164,24 +165,38 @@ Task<Result<MendingAnswer>> RollCall::hear_who_can_read() {
 
 Task<Result<Drafts>> RollCall::gather(const TablePage& found) {
   const MendingCall call = new_call(found.first(), true);
-  const bool is_of_slots = kind_at(session_.geometry(), found.first()) == Kind::slots;
   Drafts drafts(session_, call);
   CO_TRY(co_await drafts.place(found));
   CO_TRY(co_await announce(call));
+  heard_.clear();
+  const bool is_of_slots = kind_at(session_.geometry(), found.first()) == Kind::slots;
+  CO_TRY(co_await hear_all(drafts, is_of_slots ? Until::being_fenced : Until::ended));
+  co_return drafts;
+}
 
+Task<Status> RollCall::hear_latecomers(Drafts& drafts) {
+  if (!guard("mender_hears_latecomers")) co_return ok();
+  CO_TRY(co_await registry_.refresh_all());
+  co_return co_await hear_all(drafts, Until::drained);
+}
+
+Task<Status> RollCall::hear_all(Drafts& drafts, Until until) {
+  const uint32_t number = heartbeat_.bulletin().call.number;
   const Duration deadline = heartbeat_.healthy_time() + session_.patience();
-  std::set<Incarnation> heard;
   // Twice, since one read of the slots can show that a life has ended and not yet show its heir.
   for (int quiet_looks = 0; !drafts.addresses().empty();) {
     ++quiet_looks;
     for (const Peer& peer : registry_.peers()) {
-      if (!peer.intact && is_of_slots) continue;
+      if (!peer.intact && until != Until::ended) continue;
       if (!peer.intact) co_return fail(Code::not_ready, "a host slot must be mended first");
-      if (peer.record.bulletin.answer.number == call.number) heard.insert(peer.incarnation());
-      const bool has_ended = is_of_slots ? !peer.is_live() : peer.record.is_reusable();
-      if (has_ended || heard.contains(peer.incarnation())) continue;
+      const Incarnation life = peer.incarnation();
+      const bool is_spared = until == Until::being_fenced && !peer.is_live();
+      if (is_spared || peer.record.bulletin.answer.number == number) heard_.insert(life);
+      const bool has_ended =
+          until == Until::drained ? peer.shows_drained(life) : peer.record.is_reusable();
+      if (has_ended || heard_.contains(life)) continue;
       if (!guard("mender_hears_every_host")) continue;
-      registry_.need(peer.incarnation());
+      registry_.need(life);
       quiet_looks = 0;
     }
     if (quiet_looks == 0) CO_TRY(co_await look_again(deadline));
@@ -189,7 +204,7 @@ Task<Result<Drafts>> RollCall::gather(const TablePage& found) {
     CO_TRY(co_await drafts.load());
     if (quiet_looks == 2) break;
   }
-  co_return drafts;
+  co_return ok();
 }
 
 }  // namespace atsfs::mend

@@ -8,6 +8,8 @@
 // its earlier records, and for slots that it is not taking over from any of them.
 #pragma once
 
+#include <set>
+
 #include "cluster/takeover.h"
 #include "mend/drafts.h"
 #include "mend/recollection.h"
@@ -29,11 +31,17 @@ class RollCall {
   // What the hosts that are beating have said to that call, taken together.
   Task<Result<MendingAnswer>> hear_who_can_read();
   // Replaces the damage with drafts, and returns them once each host has answered or ended. For
-  // slots it is enough that a host is being fenced: see rebuild_slots().
+  // slots it is enough that a host is being fenced, or has no slot: shut_out_the_owners() follows.
   Task<Result<Drafts>> gather(const TablePage& found);
+  // After that, for the hosts that it has spared because they have written their slots again. One
+  // of them may still be replaying the journal of a destroyed slot.
+  Task<Status> hear_latecomers(Drafts& drafts);
   void hang_up();
 
  private:
+  enum class Until { being_fenced, drained, ended };  // for a host that does not answer
+
+  Task<Status> hear_all(Drafts& drafts, Until until);
   Task<> answer_calls();
   Task<Result<MendingAnswer>> answer(MendingCall call);
   Task<Status> await_own(MendingCall call, std::function<bool()> is_so);
@@ -48,6 +56,7 @@ class RollCall {
   Takeovers& takeovers_;
   Journal& journal_;
   const Recollection& recollection_;
+  std::set<Incarnation> heard_;  // or about to be shut out, since the last call with drafts
   Signal wake_;
 };
 

@@ -92,7 +92,8 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vec
 Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation,
                                        VolumeOutline last, bool mends) {
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
-  CO_ASSIGN(VolumeDescription volume, co_await read_description(device, last, mends));
+  // With no reservation, sector 0 may be that of whatever the LUN has been given to.
+  CO_ASSIGN(VolumeDescription volume, co_await read_description(device, last, mends && registered));
   if (volume.is_from_copy) {
     spdlog::warn("the superblock is damaged, so this host uses its copy; see 'atsfs check'");
   }

@@ -118,6 +118,23 @@ def test_a_crash_outlasts_a_damaged_first_sector_just_after_an_upgrade(cast):
     assert outlives_a_restart(host.kill_daemon(), guest), "the guest has lost its disk"
 
 
+def test_a_lun_that_was_given_to_something_else_is_not_mended(make_lab):
+    lab = make_lab(hosts=1, size="1G")
+    host, = lab.hosts
+    lab.stop_hosts()
+    lab.san.stop()
+    (lab.san.directory / "reservations.json").unlink()
+    foreign = b"XFSB".ljust(512, b"\1")
+    with opened(lab.san.directory / "lun/000") as lun:
+        os.pwrite(lun, foreign, 0)
+        lab.san.start()
+        host.options.append("--restore-reservation")
+        host.start(wait=False)
+        wait_until(lambda: host.is_mounted() or not host.is_running(), "the mount or its refusal")
+        assert not host.is_running() and "given to something else" in host.log_tail()
+        assert os.pread(lun, 512, 0) == foreign
+
+
 def test_a_host_mounts_by_the_copy_of_a_damaged_superblock(make_lab):
     lab = make_lab(hosts=1, size="1G")
     with stranger_on(lab.url) as stranger:

@@ -38,9 +38,11 @@ constexpr bool has_snapshots(uint64_t seed) { return seed % 100'000'000 / 10'000
 // In the seventh, hosts have more sessions than their share of keys, and seldom a verdict.
 constexpr bool has_few_keys(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 6; }
 
-// In the eighth, pages of metadata are destroyed, and the hosts mend them.
+// In the eighth, pages of metadata are destroyed, and the hosts mend them. So they are beside
+// snapshots, in the last million.
 constexpr bool has_bad_sectors(uint64_t seed) {
-  return seed < first_timed_seed && seed % 100'000'000 / 10'000'000 == 7;
+  const uint64_t million = seed % 100'000'000 / 1'000'000;
+  return seed < first_timed_seed && (million / 10 == 7 || million == 99);
 }
 
 struct RunSummary {
