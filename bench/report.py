@@ -22,6 +22,7 @@ DISTURBED = {"stolen_percent": 0.5, "array_late_percent": 0.5}
 PERCENTILES = {"p50_ms": "median, ms", "p99_ms": "p99, ms", "p999_ms": "p99.9, ms"}
 PLOTS = {  # by scenario: each panel's figure and title
     "storm": PERCENTILES,
+    "storm-snapshots": PERCENTILES,
     "one-image": {
         name: f"{name.replace('_', ' ')}/s" for name in ("reads", "overwrites", "first_writes")
     },
