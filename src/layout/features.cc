@@ -10,7 +10,6 @@ namespace atsfs {
 namespace {
 
 bool plays_newer = false;
-Features known_to_tests;
 
 std::string name_of(Feature feature) {
   switch (feature) {
@@ -42,7 +41,6 @@ std::string name_of(Feature feature) {
 }  // namespace
 
 void play_a_newer_version() { plays_newer = true; }
-void know_unreleased(Features features) { known_to_tests = features; }
 
 Features Features::released() {
   Features all = of_the_format();
@@ -67,7 +65,7 @@ Features Features::of_this_program() {
 #ifdef ATSFS_TEST_HOOKS
   if (std::getenv("ATSFS_PLAYS_NEWER")) return released() | of(Feature::for_tests);
 #endif
-  return released() | known_to_tests | (plays_newer ? of(Feature::for_tests) : Features{});
+  return released() | (plays_newer ? of(Feature::for_tests) : Features{});
 }
 
 std::vector<std::string> Features::names() const {

@@ -138,14 +138,6 @@ Task<Result<uint64_t>> Content::read_snapshot(SnapshotRow snapshot, uint64_t off
   co_return length;
 }
 
-Task<Result<uint64_t>> Content::seek_snapshot(SnapshotRow snapshot, uint64_t offset,
-                                              bool for_data) {
-  if (offset >= snapshot.size) co_return fail(Code::no_more_data, "past the end of the snapshot");
-  CO_ASSIGN(const LogicalBlock found, co_await versioned_.seek(snapshot.epoch, block_at(offset),
-                                                               data_end(snapshot.size), for_data));
-  co_return answer_seek(offset, for_data, found, snapshot.size);
-}
-
 Task<Result<uint64_t>> Content::seek(uint64_t offset, bool for_data) {
   if (offset >= size()) co_return fail(Code::no_more_data, "past the end of the file");
   LogicalBlock found = block_at(offset);

@@ -81,7 +81,6 @@ class Content {
   Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
   // The caller must see afterwards that the snapshot had not been removed.
   Task<Result<uint64_t>> read_snapshot(SnapshotRow snapshot, uint64_t offset, Buffers into);
-  Task<Result<uint64_t>> seek_snapshot(SnapshotRow snapshot, uint64_t offset, bool for_data);
   Task<Status> write(uint64_t offset, Buffers from, SpaceWait wait = SpaceWait::patient);
   Task<Status> sync();
 

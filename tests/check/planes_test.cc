@@ -13,7 +13,7 @@ namespace {
 using testing::Contains;
 using testing::IsEmpty;
 
-class WidePlanesOnDisk : public testing::Test, sim::WithSnapshots, public Scene {
+class WidePlanesOnDisk : public testing::Test, public Scene {
  protected:
   // MiB 1 then has epoch 3 in plane 1 and epoch 2 in plane 2.
   void play_and_unmount() {
@@ -175,7 +175,7 @@ TEST_F(WidePlanesOnDisk, InspectShowsHeadersAndLeaves) {
   EXPECT_TRUE(failed_with(run(inspect(reader, {"snapshots", "a.raw"})), Code::not_found));
 }
 
-class SnapshotsOnDisk : public testing::Test, sim::WithSnapshots, public Scene {
+class SnapshotsOnDisk : public testing::Test, public Scene {
  protected:
   // Only the snapshot then has the data of MiB 1.
   SnapshotsOnDisk() {

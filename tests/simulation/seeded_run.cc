@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "layout/newer_version.h"
 #include "layout/slot.h"
 #include "tests/simulation/faults/bad_sectors.h"
 #include "tests/simulation/faults/nemesis.h"
@@ -194,7 +193,6 @@ Duration further_fencing(SimulatedCluster& cluster) {
 }  // namespace
 
 RunSummary run_seed(uint64_t seed, RunOptions options) {
-  know_unreleased(has_snapshots(seed) ? Features::of(Feature::snapshots) : Features{});
   Dice dice(~seed);
   bool is_tight = dice.one_in(3);
   ClusterOptions drawn = draw_cluster(seed, dice, is_tight);

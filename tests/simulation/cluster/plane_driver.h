@@ -3,17 +3,9 @@
 #pragma once
 
 #include "image/image.h"
-#include "layout/newer_version.h"
 #include "tests/simulation/cluster/simulated_cluster.h"
 
 namespace atsfs::sim {
-
-// Clusters whose options are made while this lives have Feature::snapshots.
-struct WithSnapshots {
-  WithSnapshots() { know_unreleased(Features::of(Feature::snapshots)); }
-  WithSnapshots(const WithSnapshots&) = delete;
-  ~WithSnapshots() { know_unreleased({}); }
-};
 
 struct PlaneStep {
   enum class Kind {

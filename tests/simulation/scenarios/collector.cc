@@ -55,7 +55,6 @@ ClusterOptions two_hosts(uint64_t seed) {
 }
 
 SCENARIO(deleted_snapshots_give_all_their_space_back) {
-  const WithSnapshots feature;
   for (const bool is_running : {true, false}) {
     CollectorStage stage(two_hosts(seed));
     stage.must(stage.take("middle"));
@@ -80,7 +79,6 @@ SCENARIO(deleted_snapshots_give_all_their_space_back) {
 }
 
 SCENARIO(a_write_during_a_fill_is_not_undone) {
-  const WithSnapshots feature;
   for (const ThreadId thread : {the_core, ThreadId{1}}) {
     CollectorStage stage(with_workers(seed));
     stage.image.use_thread(thread);
@@ -97,7 +95,6 @@ SCENARIO(a_write_during_a_fill_is_not_undone) {
 }
 
 SCENARIO(a_fill_does_not_outlive_a_trim) {
-  const WithSnapshots feature;
   CollectorStage stage(two_hosts(seed));
   stage.remove_and_hold_the_fill(100ms);
   stage.must(stage.image.zero(0, block_bytes, ZeroMode::punch, true));
@@ -108,7 +105,6 @@ SCENARIO(a_fill_does_not_outlive_a_trim) {
 }
 
 SCENARIO(a_misread_is_not_copied_by_a_fill) {
-  const WithSnapshots feature;
   CollectorStage stage(two_hosts(seed));
   stage.tripwire.arm(
       [&](Life&, const auto& command) { return stage.reads_the_old_block(command); }, seed % 2,
@@ -121,7 +117,6 @@ SCENARIO(a_misread_is_not_copied_by_a_fill) {
 }
 
 SCENARIO(a_fill_that_fails_keeps_only_its_own_block) {
-  const WithSnapshots feature;
   CollectorStage stage(two_hosts(seed));
   stage.must(stage.image.write(block_bytes, page_bytes));
   stage.referee.note_failing_commands();
@@ -138,7 +133,6 @@ SCENARIO(a_fill_that_fails_keeps_only_its_own_block) {
 
 // The read is placed before the fill, and reaches the array long after.
 SCENARIO(a_slow_read_gets_no_block_that_has_been_collected) {
-  const WithSnapshots feature;
   for (const size_t host : {0, 1}) {
     CollectorStage stage(two_hosts(seed));
     CheckedFile& reader = stage.open(host, "image");
@@ -152,7 +146,6 @@ SCENARIO(a_slow_read_gets_no_block_that_has_been_collected) {
 
 // In a background turn, readers on other hosts go by the last checkpoint alone.
 SCENARIO(a_stopped_image_can_be_read_throughout_its_collection) {
-  const WithSnapshots feature;
   ClusterOptions options = two_hosts(seed);
   options.array.service_delay = {1ms, 1ms};
   CollectorStage stage(options);
@@ -179,7 +172,6 @@ SCENARIO(a_stopped_image_can_be_read_throughout_its_collection) {
 
 // The reader may hold its lease for days. So a full volume must say so, or the guest gets an error.
 SCENARIO(a_collection_waits_for_a_reader_lease_and_promises_nothing_meanwhile) {
-  const WithSnapshots feature;
   CollectorStage stage(two_hosts(seed));
   stage.referee.note_scarcity();
   CheckedFile& ballast = stage.create(0, "ballast");
@@ -204,7 +196,6 @@ SCENARIO(a_collection_waits_for_a_reader_lease_and_promises_nothing_meanwhile) {
 
 // The newest version of the first MiB is zeros, and there is no block to give it.
 SCENARIO(a_deletion_on_a_full_volume_serves_the_write_that_follows) {
-  const WithSnapshots feature;
   for (const size_t host : {0, 1}) {
     CollectorStage stage(two_hosts(seed));
     stage.referee.note_scarcity();
@@ -227,7 +218,6 @@ SCENARIO(a_deletion_on_a_full_volume_serves_the_write_that_follows) {
 }
 
 SCENARIO(space_comes_back_from_under_zeros_with_no_block_to_spare) {
-  const WithSnapshots feature;
   CollectorStage stage(two_hosts(seed));
   stage.referee.note_scarcity();
   stage.must(stage.take("second"));
@@ -243,7 +233,6 @@ SCENARIO(space_comes_back_from_under_zeros_with_no_block_to_spare) {
 }
 
 SCENARIO(a_migration_waits_for_no_collection_and_its_target_goes_on_with_it) {
-  const WithSnapshots feature;
   constexpr uint64_t mebibytes = 12;
   constexpr Duration round_trip = 5ms;
   ClusterOptions options = two_hosts(seed);
@@ -278,7 +267,6 @@ SCENARIO(a_migration_waits_for_no_collection_and_its_target_goes_on_with_it) {
 // No host knows of the collection, as when a sweep has passed the file by because of that very
 // turn.
 SCENARIO(a_turn_for_a_snapshot_takes_on_the_collection_that_it_finds) {
-  const WithSnapshots feature;
   CollectorStage stage(two_hosts(seed));
   TidyQueue& queue = stage.image.handle().image().context().tidy_queue;
   const FileId image = stage.image.id();
@@ -293,7 +281,6 @@ SCENARIO(a_turn_for_a_snapshot_takes_on_the_collection_that_it_finds) {
 }
 
 SCENARIO(the_space_that_a_collection_will_free_is_announced) {
-  const WithSnapshots feature;
   CollectorStage stage(two_hosts(seed));
   stage.must(stage.image.write(block_bytes, page_bytes));
   stage.must(stage.image.write(2 * block_bytes, page_bytes));  // over a hole, so it frees nothing
@@ -307,7 +294,6 @@ SCENARIO(the_space_that_a_collection_will_free_is_announced) {
 }
 
 SCENARIO(a_crash_anywhere_in_a_collection_loses_nothing) {
-  const WithSnapshots feature;
   for (uint64_t step = 0;; ++step) {
     CollectorStage stage(two_hosts(seed));
     stage.must(stage.image.zero(block_bytes, page_bytes, ZeroMode::punch, true));
@@ -334,7 +320,6 @@ SCENARIO(a_crash_anywhere_in_a_collection_loses_nothing) {
 
 // All that the rollback leaves behind is a trim, which has no block.
 SCENARIO(a_branch_leaves_the_table_only_after_all_that_it_hides) {
-  const WithSnapshots feature;
   RolledBackFile stage(seed);
   Content& content = *stage.file->image().content();
   for (const char* name : {"short", "long"}) stage.must(remove_snapshot(content, name));

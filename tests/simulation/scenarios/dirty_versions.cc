@@ -14,7 +14,6 @@ ClusterOptions poisoned(ClusterOptions options) {
 
 SCENARIO(first_writes_after_a_snapshot_cause_no_zeroing) {
   constexpr uint64_t mebibytes = 64;
-  const WithSnapshots feature;
   SnapshotStage stage(poisoned(small_cluster(seed, 2)));
   stage.populate(stage.image, 0, mebibytes);
   stage.must(stage.take("s"));
@@ -38,7 +37,6 @@ SCENARIO(first_writes_after_a_snapshot_cause_no_zeroing) {
 }
 
 SCENARIO(nothing_shows_what_a_dirty_block_holds) {
-  const WithSnapshots feature;
   for (const ThreadId thread : {the_core, ThreadId{1}}) {
     SnapshotStage stage(poisoned(with_workers(seed)));
     CheckedFile& image = stage.image;

@@ -17,7 +17,7 @@ ClusterOptions with_a_small_cache(uint64_t seed, uint64_t regions) {
 }
 
 // Host 0 holds a file, and has yet to play the script.
-class PlanesStage : WithSnapshots, public Stage {
+class PlanesStage : public Stage {
  public:
   PlanesStage(uint64_t seed, PlaneScript script, uint64_t regions = 16)
       : Stage(with_a_small_cache(seed, regions)), driver(cluster, 0, std::move(script)) {}

@@ -178,7 +178,6 @@ SCENARIO(a_qcow2_table_is_zeroed_by_comparison) {
 }
 
 SCENARIO(a_qcow2_table_under_a_snapshot_is_copied_once_and_then_compared) {
-  const WithSnapshots feature;
   Story story(small_cluster(seed, 2));
   Content& content = *story.file->handle().image().content();
   story.must(take_snapshots({&content}, "before", {}));

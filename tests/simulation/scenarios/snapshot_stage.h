@@ -75,7 +75,7 @@ class SnapshotStage : public Stage {
 };
 
 // The referee knows nothing of rollbacks, so this file is its own judge.
-class RolledBackFile : WithSnapshots, public Stage {
+class RolledBackFile : public Stage {
  public:
   // It has the snapshots "long" and then "short", and has changed since.
   explicit RolledBackFile(uint64_t seed) : Stage(small_cluster(seed, 2)) {

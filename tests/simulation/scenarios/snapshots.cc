@@ -9,7 +9,6 @@ namespace {
 
 SCENARIO(a_first_write_over_a_snapshot_takes_two_round_trips) {
   constexpr Duration round_trip = 10ms;
-  const WithSnapshots feature;
   ClusterOptions options = with_workers(seed);
   options.array.service_delay = {round_trip, round_trip};
   options.mount.pool_blocks = 8;
@@ -35,7 +34,6 @@ SCENARIO(a_first_write_over_a_snapshot_takes_two_round_trips) {
 }
 
 SCENARIO(a_snapshot_waits_for_older_writes_and_holds_up_no_newer_one) {
-  const WithSnapshots feature;
   for (const ThreadId thread : {the_core, ThreadId{1}}) {
     SnapshotStage stage(with_workers(seed));
     stage.image.use_thread(thread);
@@ -58,7 +56,6 @@ SCENARIO(a_snapshot_waits_for_older_writes_and_holds_up_no_newer_one) {
 
 // The older version has a block, but the image reads nothing from it until that write has ended.
 SCENARIO(a_new_version_hides_no_write_from_before_its_cut) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 2));
   stage.must(stage.take("first"));
   Content& content = *stage.image.handle().image().content();
@@ -81,7 +78,6 @@ SCENARIO(a_new_version_hides_no_write_from_before_its_cut) {
 }
 
 SCENARIO(a_first_write_is_answered_only_after_its_record) {
-  const WithSnapshots feature;
   for (const ThreadId thread : {the_core, ThreadId{1}}) {
     SnapshotStage stage(with_workers(seed));
     stage.must(stage.take("s"));
@@ -103,7 +99,6 @@ SCENARIO(a_first_write_is_answered_only_after_its_record) {
 }
 
 SCENARIO(a_failed_first_write_leaves_the_older_data) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 2));
   stage.must(stage.take("s"));
   stage.referee.note_failing_commands();
@@ -115,7 +110,6 @@ SCENARIO(a_failed_first_write_leaves_the_older_data) {
 }
 
 SCENARIO(a_misread_is_not_merged_into_a_first_write) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 2));
   stage.must(stage.take("s"));
   const Sector older =
@@ -134,7 +128,6 @@ SCENARIO(a_misread_is_not_merged_into_a_first_write) {
 
 // A trim over a snapshot needs map blocks, and an overwrite a data block too.
 SCENARIO(a_full_volume_refuses_changes_over_a_snapshot_until_it_has_room) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 1));
   stage.referee.note_scarcity();
   stage.must(stage.take("s"));
@@ -157,7 +150,6 @@ SCENARIO(a_full_volume_refuses_changes_over_a_snapshot_until_it_has_room) {
 }
 
 SCENARIO(a_crash_anywhere_in_a_snapshot_and_its_first_writes_loses_nothing) {
-  const WithSnapshots feature;
   auto act = [](SnapshotStage& stage, bool& is_taken) -> Task<Status> {
     CO_TRY(co_await stage.take("s"));
     is_taken = !stage.life(0).has_crashed();
@@ -184,7 +176,6 @@ SCENARIO(a_crash_anywhere_in_a_snapshot_and_its_first_writes_loses_nothing) {
 
 // The file ends within a MiB that the snapshot shares, so its scrub needs a version.
 SCENARIO(a_restart_that_keeps_nothing_gives_back_a_file_with_snapshots) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 2));
   stage.must(stage.take("first"));
   stage.must(stage.image.truncate(page_bytes));
@@ -206,7 +197,6 @@ SCENARIO(a_restart_that_keeps_nothing_gives_back_a_file_with_snapshots) {
 }
 
 SCENARIO(a_snapshot_that_failed_but_landed_is_whole) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 2));
   stage.must(stage.take("first"));
   stage.populate(stage.image, 0, 1);
@@ -219,7 +209,6 @@ SCENARIO(a_snapshot_that_failed_but_landed_is_whole) {
 
 // The copy that lacks the snapshot is lost later. By then the other must lack it too.
 SCENARIO(a_snapshot_that_was_half_removed_never_comes_back_overwritten) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 3));
   stage.must(stage.take("s"));
   const PageAddress table = stage.image.handle().image().content()->root().table_address();
@@ -234,7 +223,6 @@ SCENARIO(a_snapshot_that_was_half_removed_never_comes_back_overwritten) {
 }
 
 SCENARIO(a_reader_of_a_removed_snapshot_gets_no_later_data) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 2));
   stage.must(stage.take("s"));
   CheckedFile& reader = stage.open(1, "image");
@@ -248,7 +236,6 @@ SCENARIO(a_reader_of_a_removed_snapshot_gets_no_later_data) {
 
 // One thread of a guest writes two disks in turn, on a worker, while both are snapshotted.
 SCENARIO(a_group_of_snapshots_is_of_one_instant) {
-  const WithSnapshots feature;
   SnapshotStage stage(with_workers(seed));
   const std::array disks{&stage.image, &stage.create(0, "second")};
   std::vector<Content*> group;
@@ -286,7 +273,6 @@ SCENARIO(a_group_of_snapshots_is_of_one_instant) {
 }
 
 SCENARIO(a_refused_snapshot_changes_nothing) {
-  const WithSnapshots feature;
   SnapshotStage stage(small_cluster(seed, 1));
   auto expect = [&](Code code, Task<Status> request) {
     require(failed_with(stage.cluster.run(std::move(request)), code), "progress", "no refusal {}",
