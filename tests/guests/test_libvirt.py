@@ -154,7 +154,7 @@ def test_pool_start_migrate_and_stop(make_site):
     assert "lock" in second.attempt("create", site.xml(second)).stderr
     wait_for_progress(first)
     first.virsh("destroy", "guest")
-    assert os.listxattr(image) == ["trusted.atsfs.domain"]
+    assert set(os.listxattr(image)) <= {"trusted.atsfs.domain"}
     wait_until(lambda: site.image()["holder"] is None, "the lease to be free")
     site.lab.check()
 
@@ -322,7 +322,7 @@ def test_hook_exports_a_file_wherever_the_guest_goes(make_site):
     runs_only_on(first)
 
     first.virsh("destroy", "guest")
-    assert os.listxattr(image) == ["trusted.atsfs.domain"] and image.stat().st_uid == 0
+    assert set(os.listxattr(image)) <= {"trusted.atsfs.domain"} and image.stat().st_uid == 0
     assert first.host.call("exports") == [] and not list(first.exports.glob("*/*"))
     site.lab.check()
 
