@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 LATENCY_MS = 10  # of the array, so that commands which are sent together overlap
 REPEATS = 24
-STATUS_PAGES = range(1656, 1924)
 # A host's work in the background adds to some requests' counts, and a busy machine can part commands
 # that belong together. Neither lowers a count, so the request that is judged is the third cheapest.
 JUDGED = 2
@@ -63,6 +62,6 @@ class Meter:
         return self.lab.json("inspect", self.lab.url, table, 0)["records"][0]["sector"]
 
     def _may_serve_a_request(self, event):
-        """Heartbeats and status pages do not, nor do the probes of idle sessions."""
-        is_heartbeat = any(first in self._slots or first in STATUS_PAGES for first, _ in event.get("ranges", []))
+        """Heartbeats do not, nor do the probes of idle sessions."""
+        is_heartbeat = any(first in self._slots for first, _ in event.get("ranges", []))
         return event["event"] == "executed" and event["op"] != "other" and not is_heartbeat
