@@ -3,16 +3,18 @@
 import ctypes
 import errno
 import os
+import shutil
 import struct
+import subprocess
 import time
 
 import pytest
 from cast import outcome
-from test_between_daemons import SAVE, outlives_a_restart
+from test_between_daemons import SAVE, damage_first_sector, outlives_a_restart
 
 from check.test_restored_superblock import stranger_on
 from lab_host import Host
-from mounted import data_ranges, opened
+from mounted import GiB, data_ranges, opened
 from processes import wait_until
 
 
@@ -92,6 +94,14 @@ def test_a_destroyed_map_does_not_keep_a_daemon_from_restarting(cast):
     assert outlives_a_restart(host, guest), "the guest of a sound image has lost its disk"
 
 
+def assert_is_mended_with_its_grow(lab):
+    def sizes():
+        return [shutil.disk_usage(host.mount).total for host in lab.hosts]
+
+    wait_until(lambda: lab.atsfs("check", lab.url, check=False).returncode == 0, "the mending", 120)
+    wait_until(lambda: min(sizes()) > 31 * GiB, "every host to know of the grow", 120)
+
+
 def test_a_restart_outlasts_a_damaged_first_sector_just_after_a_peers_grow(cast):
     lab = cast.lab(hosts=2, stale_window="60s", mount_options=["--restart-wait", "60s"])
     host, peer = lab.hosts
@@ -102,6 +112,25 @@ def test_a_restart_outlasts_a_damaged_first_sector_just_after_a_peers_grow(cast)
     with open(lab.san.directory / "lun/000", "r+b") as lun:
         lun.write(b"Z" * 512)
     assert outlives_a_restart(host, guest), "no daemon can start"
+    assert_is_mended_with_its_grow(lab)
+
+
+def test_a_grow_that_has_reached_only_the_copy_is_finished_by_the_mending(cast):
+    lab = cast.lab(hosts=1, mount_options=["--restart-wait", "60s"])
+    host, = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    lab.san.grow("32G")
+    stall = lab.san.fault("stall", op="compare_and_write", sectors="0+1")
+    grow = subprocess.Popen([host.program, "grow", host.mount], stderr=subprocess.DEVNULL)
+    cast.callback(grow.kill)
+    lab.san.wait_until_held()
+    grow.kill()
+    host.kill_daemon()
+    lab.san.fault("drop", host=host.name)
+    lab.san.clear(stall)
+    damage_first_sector(lab)
+    assert outlives_a_restart(host, guest), "no daemon can start"
+    assert_is_mended_with_its_grow(lab)
 
 
 def test_a_crash_outlasts_a_damaged_first_sector_just_after_an_upgrade(cast):
