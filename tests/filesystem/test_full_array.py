@@ -107,7 +107,7 @@ def zeros_after_a_failed_append(cast, open_flags, call_flags):
     """The array refuses the lease to the first piece of an asynchronous write, and not to the second."""
     lab = cast.lab(hosts=1)
     host, = lab.hosts
-    for attempt in range(12):  # a stat must come between the second piece and the kernel's truncate
+    for attempt in range(20):  # a stat must come between the second piece and the kernel's truncate
         log = host.mount / f"log{attempt}"
         log.write_bytes(b"A" * MiB)
         lab.wait_for_release(log.name)
