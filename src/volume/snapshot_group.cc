@@ -5,6 +5,11 @@
 namespace atsfs {
 namespace {
 
+// libvirt's hook must be able to replace and remove what it keeps there, which a snapshot forbids.
+bool is_the_hooks(FileId directory, const DirectoryEntry& entry) {
+  return directory == root_directory && entry.name == ".domains";
+}
+
 struct Search {
   HostSession& session;
   Directories& directories;
@@ -26,7 +31,9 @@ struct Search {
       co_return ok();
     }
     CO_ASSIGN(const std::vector<DirectoryEntry> entries, co_await directories.list(file));
-    for (const DirectoryEntry& entry : entries) found_in_directories.push_back(entry.id);
+    for (const DirectoryEntry& entry : entries) {
+      if (!is_the_hooks(file, entry)) found_in_directories.push_back(entry.id);
+    }
     co_return ok();
   }
 };

@@ -152,6 +152,20 @@ def test_a_directory_of_many_files_is_one_group_or_none(pair, cast, here, there)
     assert f"Deleted {len(names) + 2} snapshots" in snapshot(pair, "delete", "-r", f"{there}@s")
 
 
+def test_a_snapshot_of_a_whole_volume_lets_the_hook_replace_and_drop_a_domains_xml(make_lab):
+    lab = make_lab(hosts=1)
+    mount = lab.hosts[0].mount
+    kept, tenants = mount / ".domains/h0/web.xml", mount / "acme/.domains/disk"
+    for path in (kept, tenants):
+        path.parent.mkdir(parents=True)
+        path.write_text("old")
+    snapshot(lab, "create", "-r", f"{mount}@s")
+    kept.with_suffix(".draft").write_text("new")
+    kept.with_suffix(".draft").rename(kept)
+    kept.unlink()
+    assert has(lab, tenants, "s")
+
+
 def test_no_slip_of_the_hand_destroys_a_snapshot(pair, here, there):
     (here / "disk").write_bytes(b"precious")
     (here / "other").write_bytes(b"other")
