@@ -1,5 +1,6 @@
 #include "cli/file_report.h"
 
+#include "cli/snapshot_calls.h"
 #include "machine/mount_table.h"
 
 namespace atsfs::cli {
@@ -11,6 +12,8 @@ Result<std::string> scope_of(const std::string& target) {
   ASSIGN(const MountEntry mount, find_mount(target));
   ASSIGN(const std::filesystem::path path, resolve(target));
   if (path == mount.mountpoint) return "/";
+  if (std::error_code ignored; std::filesystem::is_regular_file(path, ignored))
+    TRY(image_at(target));
   return "/" + path.lexically_relative(mount.mountpoint).string();
 }
 

@@ -31,9 +31,7 @@ Result<ListedSnapshot> parse_row(const Json& row, const std::string& image, File
 }  // namespace
 
 Result<std::vector<ListedSnapshot>> list_snapshots(const std::string& image, bool with_space) {
-  ASSIGN(const uint64_t inode, file_at(image));
-  if (SnapshotId::is_inode_number(inode))
-    return fail(Code::invalid, "{} is a snapshot; name its image", image);
+  ASSIGN(const uint64_t inode, image_at(image));
   const Json request{{"command", "snapshot-list"}, {"inode", inode}, {"with_space", with_space}};
   ASSIGN(const Json rows, call_through_restarts(image, request));
   std::vector<ListedSnapshot> listed;

@@ -19,7 +19,7 @@ Result<uint64_t> inode_at(const std::filesystem::path& path) {
   if (stat(path.c_str(), &status) != 0)
     return fail_with_errno(Code::not_found, "{}", path.string());
   if (SnapshotId::is_inode_number(status.st_ino))
-    return fail(Code::invalid, "{} is a snapshot, and never changes", path.string());
+    return fail(Code::invalid, "{} is a snapshot; name its image", path.string());
   return status.st_ino;
 }
 
@@ -47,6 +47,11 @@ Status call_about(const SnapshotPath& snapshot, const char* command) {
 }
 
 }  // namespace
+
+Result<uint64_t> image_at(const std::filesystem::path& path) {
+  TRY(file_at(path));
+  return inode_at(path);
+}
 
 Result<SnapshotPath> parse_snapshot_path(const std::string& text) {
   const size_t at = text.rfind('@');

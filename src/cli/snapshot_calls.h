@@ -18,6 +18,9 @@ struct SnapshotPath {
 // IMAGE@NAME, cut at the last @.
 Result<SnapshotPath> parse_snapshot_path(const std::string& text);
 
+// Like file_at(), but it refuses IMAGE@NAME, whose number is no file's.
+Result<uint64_t> image_at(const std::filesystem::path& path);
+
 // One instant of them all. A directory stands for every file below it.
 Status create_snapshots(const std::vector<std::filesystem::path>& targets, const std::string& name,
                         std::optional<SnapshotIdentity> identity = std::nullopt);

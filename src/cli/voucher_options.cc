@@ -1,5 +1,6 @@
 #include "cli/voucher_options.h"
 
+#include "cli/snapshot_calls.h"
 #include "machine/control.h"
 
 namespace atsfs::cli {
@@ -39,7 +40,7 @@ Status VoucherOptions::give(const std::string& image) const {
     return fail(Code::invalid, "--process needs --ticket, --from or --unchecked");
   if (source == "") return fail(Code::invalid, "--from needs a host's name; see 'atsfs hosts'");
   Json request = {{"command", "vouch"}, {"unchecked", unchecked}};
-  ASSIGN(request["inode"], file_at(image));
+  ASSIGN(request["inode"], image_at(image));
   if (ticket) request["ticket"] = *ticket;
   if (source) request["from"] = *source;
   if (process) request["process"] = *process;
@@ -54,7 +55,7 @@ Result<std::string> host_serving(const std::string& image) {
 
 Status cancel_handoff_here(const std::string& image) {
   Json request = {{"command", "cancel_handoff"}};
-  ASSIGN(request["inode"], file_at(image));
+  ASSIGN(request["inode"], image_at(image));
   ASSIGN(request["to"], host_serving(image));
   TRY(call_daemon(image, request));
   return ok();

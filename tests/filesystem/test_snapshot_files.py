@@ -70,6 +70,13 @@ def test_nothing_changes_it(image):
     assert snapshot.read_bytes() == image.read_bytes() == before
 
 
+@pytest.mark.parametrize("command", ["info", "ls", "du", "limit", "protect", "handoff --here", "handoff --here --unchecked",
+                                     "export --read-only --socket {tmp_path}/socket"])
+def test_a_command_for_images_does_not_call_it_empty_or_deleted(image, tmp_path, command):
+    done = atsfs(*command.format(tmp_path=tmp_path).split(), take(image, "a"), check=False)
+    assert done.returncode == 1 and "is a snapshot; name its image" in done.stderr, done
+
+
 def test_a_real_file_wins(image, here):
     (here / "disk@a").write_text("real")
     assert take(image, "a").read_text() == "real"

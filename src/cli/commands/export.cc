@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "cli/command.h"
+#include "cli/snapshot_calls.h"
 #include "cli/voucher_options.h"
 #include "export/export_record.h"
 #include "machine/file_mount.h"
@@ -46,7 +47,7 @@ Result<int> run(Options options) {
     return fail(Code::invalid, "give --file or --socket. See `atsfs export --help`");
   }
   vhost::ExportOptions& served = options.served;
-  ASSIGN(uint64_t inode, file_at(served.image));
+  ASSIGN(uint64_t inode, image_at(served.image));
   served.file = FileId::from_inode_number(inode);
   served.image = fs::absolute(served.image).lexically_normal();
   served.is_file = !options.file.empty();

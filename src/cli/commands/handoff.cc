@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/snapshot_calls.h"
 #include "cli/voucher_options.h"
 #include "machine/control.h"
 
@@ -29,7 +30,7 @@ Result<int> run(Options options) {
   if (options.successor.empty() && !options.cancel) {
     return fail(Code::invalid, "give --to HOST, --here or --cancel");
   }
-  ASSIGN(uint64_t inode, file_at(options.image));
+  ASSIGN(uint64_t inode, image_at(options.image));
   const bool cancels_one_name = options.cancel && !options.successor.empty();
   TRY(call_daemon(options.image, {{"command", cancels_one_name ? "cancel_handoff" : "handoff"},
                                   {"inode", inode},

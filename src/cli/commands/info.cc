@@ -2,6 +2,7 @@
 
 #include "check/views/disk_size.h"
 #include "cli/file_report.h"
+#include "cli/snapshot_calls.h"
 #include "guest/directory_policies.h"
 
 namespace atsfs::cli {
@@ -88,8 +89,9 @@ Result<int> run(const ReportOptions& options) {
     return fail(Code::not_found, "{}: {}", options.target, strerror(errno));
   if (!S_ISREG(found.st_mode))
     return fail(Code::invalid, "{} is no image; 'atsfs du' sums up a directory", options.target);
+  ASSIGN(const uint64_t inode, image_at(options.target));
   return report_on(options.target,
-                   std::bind_front(show, options, FileId::from_inode_number(found.st_ino)));
+                   std::bind_front(show, options, FileId::from_inode_number(inode)));
 }
 
 Action define(CLI::App& app) {

@@ -3,6 +3,7 @@
 #include "base/parsed_option.h"
 #include "cli/command.h"
 #include "cli/report.h"
+#include "cli/snapshot_calls.h"
 #include "layout/caps.h"
 #include "machine/control.h"
 
@@ -35,7 +36,7 @@ Result<Cap> parse_bytes(std::string_view text) {
 
 Result<int> run(const Options& options) {
   const Result<uint64_t> directory = directory_at(options.image);
-  ASSIGN(const uint64_t inode, directory ? directory : file_at(options.image));
+  ASSIGN(const uint64_t inode, directory ? directory : image_at(options.image));
   Json request{{"command", "limit"}, {"inode", inode}, {"is_directory", directory.has_value()}};
   if (options.requests) request["iops"] = *options.requests;
   if (options.bytes) request["bandwidth"] = *options.bytes;

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/snapshot_calls.h"
 #include "machine/control.h"
 
 namespace atsfs::cli {
@@ -6,7 +7,7 @@ namespace {
 
 Result<int> run(const std::string& image, bool on) {
   Json request{{"command", "protect"}, {"on", on}};
-  ASSIGN(request["inode"], file_at(image));
+  ASSIGN(request["inode"], image_at(image));
   TRY(call_through_restarts(image, request));
   say("{} {} be written, renamed or deleted.\n", image, on ? "can no longer" : "can");
   return 0;
