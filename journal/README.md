@@ -210,3 +210,4 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md)
 - [The promises, checked with tickets](reviews/promise-check-with-tickets.md)
 - [The tests that changed with snapshots, mending and status pages](reviews/changed-tests-snapshots-and-mending.md)
+- [A first week with snapshots](reviews/first-week-with-snapshots.md)
