@@ -209,5 +209,6 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The changed histories, and the campaign of migrations](reviews/changed-histories-and-campaign.md)
 - [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md)
 - [The promises, checked with tickets](reviews/promise-check-with-tickets.md)
+- [The promises, checked with snapshots and mending](reviews/promise-check-with-snapshots.md)
 - [The tests that changed with snapshots, mending and status pages](reviews/changed-tests-snapshots-and-mending.md)
 - [A first week with snapshots](reviews/first-week-with-snapshots.md)
