@@ -144,7 +144,7 @@ def test_a_lun_that_only_claims_to_compare_and_write(tmp_path):
 
 @pytest.mark.parametrize("record", ["lease", "inode", "root"])
 def test_damage_fails_only_the_file_that_it_concerns(make_lab, record):
-    lab = make_lab(hosts=1)
+    lab = make_lab(hosts=1, mount_options=["--no-mending"])
     host = lab.hosts[0]
     for name in ("damaged", "sound"):
         (host.mount / name).write_bytes(pattern(name, 2 * MiB))

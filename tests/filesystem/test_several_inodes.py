@@ -38,8 +38,8 @@ class Scene:
         self.root, last_copy = (copy["sector"] for copy in lab.json("inspect", lab.url, "root", "/file")["records"])
         self.data = f"{last_copy + 8}+{2**30}"
 
-    def stall_a_read(self, sectors, **options):
-        return self.lab.san.fault("stall", host=self.host.name, op="read", count=1, sectors=sectors, **options)
+    def stall_a_read(self, sectors, count=1, **options):
+        return self.lab.san.fault("stall", host=self.host.name, op="read", count=count, sectors=sectors, **options)
 
     def fence(self, descriptor):
         rejoins = self.host.state()["rejoins"]
@@ -503,9 +503,9 @@ def append_after_a_stat_has_crossed_a_shrink(scene):
             stat = threads.submit(scene.export.stat)
             san.wait_until_held()
             os.truncate(scene.theirs, 4)
-            scene.stall_a_read(f"{scene.root}+1", where="reply")
+            scene.stall_a_read(f"{scene.root}+1", count=2, where="reply")  # again once it sees the new lease
             log = threads.submit(os.open, scene.export, APPEND)
-            san.wait_until_held(2)
+            san.wait_until_held(3)
             san.clear(first)
             stat.result()
         finally:

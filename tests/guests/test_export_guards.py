@@ -48,7 +48,7 @@ GUEST_TESTS = {
     "starting_guest_plugs_nothing_in": "test_a_word_for_its_first_disk_does_not_admit and not off",
     "migration_keeps_newcomers_out": "test_who_has_written_beside_a_source and tool and blockdev",
     "overwritten_guest_stays_stopped": "test_a_saved_guest_does_not_go_on_after_a_boot and False",
-    "older_clone_is_another_history": "test_a_restart_onto_an_older_clone and kill and unused",
+    "older_clone_is_another_history": "test_a_restart_onto_an_older_clone and stop and unused",
     "rejoin_needs_the_same_history": "test_a_running_daemon and unused",
     "restart_checks_lineage": "test_export_stays_dead_after_a_takeover",
     "reused_slot_needs_a_farewell": "test_a_restart_onto_an_older_clone and stop and reused",

@@ -119,7 +119,10 @@ def test_a_guest_that_is_started_elsewhere_needs_its_dead_host(make_fleet, disk)
     old = fleet.wake(dying, disk)
     old.run(WRITE.format(100))
     time.sleep(2)
-    lab.san.fault("stall", host=dying.name, op="compare_and_write")
+    slot = lab.json("inspect", lab.url, "slot", dying.name)["records"][0]["sector"]
+    last_record = lab.json("inspect", lab.url, "inode", "/disk")["records"][0]["sector"]
+    # Its records, and not the guest's own qcow2 tables, which go by compare-and-write too.
+    lab.san.fault("stall", host=dying.name, op="compare_and_write", sectors=f"{slot}+{last_record - slot + 1}")
     old.run(WRITE.format(200))
     old.process.kill()
     dying.kill()

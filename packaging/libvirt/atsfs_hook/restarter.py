@@ -16,7 +16,8 @@ from .domains import VIRSH, running_names
 from .kept_domains import KeptDomain, domains_of, hosts_with_definitions, name_of_this_host, states_of_hosts
 from .recovery import PARALLEL_STARTS, recover
 
-POLL_SECONDS, RETRY_SECONDS = 3, 30
+# Each look starts a process. A silent host is still seen within the default grace.
+POLL_SECONDS, RETRY_SECONDS = 8, 30
 # A new guest takes its memory only as it runs.
 MEMORY_IS_OWED_SECONDS = 300
 
