@@ -237,18 +237,18 @@ def test_a_slow_stat_does_not_give_the_kernel_a_size_from_before_the_lease(lab, 
     with ThisKernel(host).open(file.name, "<>") as call, opened(path) as other, \
             ThreadPoolExecutor(2) as threads:
         reads = lab.san.fault("stall", host=host.name, op="read", where="reply",
-                              sectors=f"{root}+1", count=2)
+                              sectors=f"{root}+1", count=3)
         lab.san.wait_until_held()  # the daemon's own look, so that it misses the growth
         grow(file)
         stat = threads.submit(os.fstat, other)
-        lab.san.wait_until_held(2)
+        lab.san.wait_until_held(3)  # it reads the root again once it sees the new lease
         os.truncate(file, 8)
         set_lock(other, fcntl.F_RDLCK, 101)
         # The kernel would drop the answer if this ended first.
         writes = lab.san.fault("stall", host=host.name, op="compare_and_write", where="reply",
                                sectors=f"{last_copy + 8}+{2**30}")
         write = threads.submit(call, "write", "uring", 0, "XX")
-        lab.san.wait_until_held(3)
+        lab.san.wait_until_held(4)
         lab.san.clear(reads)
         stat.result()
         lab.san.clear(writes)

@@ -124,10 +124,24 @@ void Guest::note_woken(Disk& disk, Moment began, bool by_resume) {
   disk.file->note_woken(disk.access, began);
 }
 
+// Only its event shows how a life ended once its slot has been reused, and a slot has few of those.
+bool Guest::is_last_ending_overwritten() {
+  const std::vector<Life*>& ours = life().machine().mounted;
+  const auto present = std::ranges::find(ours, &life());
+  if (present == ours.begin()) return false;
+  const Incarnation last = (*std::prev(present))->volume().incarnation();
+  const Geometry& geometry = referee_.cluster().geometry();
+  return std::ranges::any_of(referee_.cluster().lives(), [&](Life& other) {
+    if (!other.has_mounted() || other.is_serving()) return false;
+    const Incarnation later = other.volume().incarnation();
+    return later.number > last.number && geometry.event(later) == geometry.event(last);
+  });
+}
+
 void Guest::require_cause(const Refusal& refusal) {
   const Machine& machine = life().machine();
   const bool may_be_lost = machine.has_damaged_memory || machine.mount.machine_id != machine_id_ ||
-                           referee_.may_commands_fail();
+                           referee_.may_commands_fail() || is_last_ending_overwritten();
   const Disk& disk = *std::ranges::find(disks_, refusal.file, &Disk::id);
   auto is_foreign = [&](const Edit& edit) {
     return !is_ours(edit.author) && edit.when.ended > disk.since;
