@@ -191,6 +191,17 @@ Task<Status> HostSession::if_grown_to(Sector sector, Task<Status> change) {
 // A map can name a block past the end that we know: rightly, if a peer has grown the volume.
 Task<Status> HostSession::require_within_volume(Sector sector) {
   if (sector >= geometry().end()) CO_TRY(co_await reread_superblock());
+  if (sector >= geometry().end() && damage_watch_ && guard("copy_vouches_for_a_grown_volume")) {
+    // The peer may have mounted by the copy of a damaged superblock, which a grow writes first.
+    CO_ASSIGN(const Bytes bytes, co_await read_table(superblock_copy_address, 1, Lane::metadata));
+    const auto copy = decode<Superblock>(bytes, geometry(), superblock_copy_address);
+    const uint32_t regions =
+        copy ? std::min(copy->record.shape.regions, geometry().max_regions) : 0;
+    const Sector end = first_sector(geometry().first_block({regions}));
+    if (sector < end) CO_TRY(watch(co_await device_.refresh_info()));
+    if (sector < end && end.value <= device_.info().sectors)
+      volume_.geometry.regions = std::max(regions, geometry().regions);
+  }
   if (sector < geometry().end()) co_return ok();
   co_return fail(Code::damaged,
                  "a map names sector {}, past the end of the volume; run 'atsfs check'", sector);

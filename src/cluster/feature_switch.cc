@@ -149,6 +149,11 @@ Task<Status> confirm_features(HostSession& session) {
   if (is_still_damaged) {
     const Status loaded = co_await original.load();
     is_still_damaged = !loaded;
+    // It was only misread, and the copy is ahead by a grow that never ended.
+    if (loaded && original->shape.regions < session.geometry().regions &&
+        guard("joiner_checks_the_size_of_the_copy")) {
+      co_return fail(Code::not_ready, "the superblock was misread; try again");
+    }
   }
   Claim<Superblock>& superblock = is_still_damaged ? copy : original;
   CO_TRY(co_await superblock.load_and_update([&](Superblock& next) -> Result<Decision> {

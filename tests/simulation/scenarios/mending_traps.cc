@@ -120,6 +120,55 @@ SCENARIO(a_mended_region_repeats_no_tenure) {
   site.finish();
 }
 
+// Only the copy of the superblock has the new size.
+void grow_halfway(Site& site) {
+  san::Array& array = site.cluster.array();
+  ATSFS_ASSERT(array.grow(2 * array.options().bytes).has_value());
+  site.faults.fail_commands({medium_error, {{}, {}, {Operation::compare_and_write}, {{0, 1}}}});
+  require(!site.cluster.run(site.cluster.volume(0).grow()), "P8", "the fault did nothing");
+  array.clear_faults();
+}
+
+SCENARIO(one_misread_superblock_gives_no_host_a_size_of_its_own) {
+  Site site(seed);
+  grow_halfway(site);
+  site.faults.crash(site.life(2));
+  site.wait_for_recovery(site.life(2));
+  site.faults.fail_commands({medium_error, {"h2", {}, {Operation::read}, {{0, 1}}}});
+  site.tripwire.arm(
+      [](Life&, const san::CommandView& command) {
+        return command.operation == Operation::read &&
+               command.ranges.front().first == superblock_copy_address.value;
+      },
+      0,
+      [&](Life&, const san::CommandView&) {
+        site.faults.later(0s, [&] { site.cluster.array().clear_faults(); });
+        return san::Treatment{};
+      });
+  require(failed_with(site.cluster.mount(2), Code::not_ready), "P2", "it went by the copy");
+  site.mount(2);
+  site.finish({});
+}
+
+SCENARIO(blocks_that_only_the_copy_of_the_superblock_has_can_be_written_by_all) {
+  Site site(seed);
+  grow_halfway(site);
+  site.faults.crash(site.life(2));
+  site.wait_for_recovery(site.life(2));
+  site.strike(superblock_address, Harm::noise);
+  site.faults.fail_commands({medium_error, {{}, {}, {Operation::compare_and_write}, {{0, 1}}}});
+  site.mount(2);
+  CheckedFile& file = site.create(2, "large");
+  site.populate(file, 0, 40);
+  site.close(file);
+  CheckedFile& moved = site.open(0, "large");
+  for (uint64_t block = 0; block < 40; ++block)
+    site.must(moved.write(block * block_bytes, page_bytes), "P10");
+  site.cluster.array().clear_faults();
+  site.await_mending();
+  site.finish({});
+}
+
 // Every kind of page is unreadable or misread for a while, by one host or by all.
 SCENARIO(a_passing_fault_in_reading_harms_nothing) {
   Site site(seed);
