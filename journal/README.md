@@ -158,6 +158,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [What the simulation found, and what it hid](reviews/simulation.md)
 - [The independent check on real processes](reviews/real-processes.md)
 - [An independent review of the safety argument](reviews/safety-review.md)
+- [Trying to break the mending](reviews/breaking-the-mending.md)
 - [A review of the front ends](reviews/safety-review-front-ends.md)
 - [A review of format 2](reviews/reviews-of-the-disk.md)
 - [A review of the history checker, and runs with it](reviews/reviews-of-the-histories.md)
