@@ -71,7 +71,8 @@ def test_a_lock_with_no_lease_on_a_guests_writing_descriptor_is_seen_at_once(cas
     with monkeypatch.context() as patch:
         patch.setattr(sys, "executable", str(executable("qemu-system-x86_64")))
         guest = cast.holder(path)
-    guest.do("import struct; ask = lambda f, what, kind, byte: fcntl.fcntl(f, what, struct.pack('hhqqi4x', kind, 0, byte, 1, 0))")
+    guest.do("import struct; ask = lambda f, what, kind, byte: "
+             "fcntl.fcntl(f, what, struct.pack('hhqqi4x', kind, 0, byte, 1, 0))")
     for byte in [100] if way == "it never has one" else [100, 101]:
         guest.do(f"ask(f, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, {byte})")
     guest.do("ask(f, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, 200)")

@@ -48,6 +48,7 @@ const Row rows[] = {
 
 // Three seeds in a row give each row every harm.
 void for_each_row(uint64_t seed, void (*story)(Site&, const Row&, Harm)) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the loop replaces the original
   const std::string label = run_label();
   for (uint64_t turn = seed; const Row& row : rows) {
     const Harm harm = all_harms[turn++ % all_harms.size()];
