@@ -70,7 +70,8 @@ def test_nothing_changes_it(image):
     assert snapshot.read_bytes() == image.read_bytes() == before
 
 
-@pytest.mark.parametrize("command", ["info", "ls", "du", "limit", "protect", "handoff --here", "handoff --here --unchecked",
+@pytest.mark.parametrize("command", ["info", "ls", "du", "limit", "protect", "handoff --here",
+                                     "handoff --here --unchecked",
                                      "export --read-only --socket {tmp_path}/socket"])
 def test_a_command_for_images_does_not_call_it_empty_or_deleted(image, tmp_path, command):
     done = atsfs(*command.format(tmp_path=tmp_path).split(), take(image, "a"), check=False)

@@ -80,7 +80,7 @@ SCENARIO(an_outdated_copy_is_no_reason_to_write_over_a_page_that_may_come_back) 
   const san::SectorRange page{mend::page_of(geometry.inode(file.index)).value, page_sectors};
   site.referee.note_all_stalled(30s);
   site.faults.fail_commands({medium_error, {{}, {}, {Operation::read}, page}, 8s});
-  (void)site.cluster.run(site.client(0).lookup(in_root("image")));
+  std::ignore = site.cluster.run(site.client(0).lookup(in_root("image")));
   site.cluster.run_for(15s);
   site.must(site.client(0).lookup(in_root("image")), "P10");
   site.finish();
