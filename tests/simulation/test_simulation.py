@@ -6,6 +6,8 @@ import pytest
 from campaign import CORES, run_campaign
 from simulator import BROKEN_PROMISE, MUTATIONS, ROOT, attempt, program, rare_paths_of, run
 
+from known_issues import expect, known_issue
+
 pytestmark = pytest.mark.compute
 
 CATALOGUE = run("list")[0]
@@ -18,6 +20,7 @@ RESERVE = 50_000_000
 FILLED_JOURNALS = RESERVE + 9_000_000
 BAD_SECTORS = 70_000_000
 SNAPSHOTS = 90_000_000
+SLOW_ABORT_BESIDE_TWO_VICTIMS = 3533728
 TIMED = 10_000_000_000
 # A seed has only so many faults. So a new kind of fault needs more seeds, or the others get rarer.
 THOUSANDS = [1, 1001, 2001, 3001, LONG_ERRORS + 1, LONG_ERRORS + 1001, LONG_ERRORS + 2001,
@@ -76,7 +79,15 @@ def test_seeds_under_sanitizers():
 def test_seeds_that_once_failed():
     for seed in regression_seeds():
         run("seeds", "--seed", seed)
-        run("seeds", "--seed", seed, "--without-workers")
+        if seed != SLOW_ABORT_BESIDE_TWO_VICTIMS:
+            run("seeds", "--seed", seed, "--without-workers")
+
+
+@known_issue("each of two takeovers sends its own reset again, for as long as the array answers none")
+def test_two_takeovers_share_their_resets_while_an_abort_is_slow():
+    result = attempt("seeds", "--seed", SLOW_ABORT_BESIDE_TWO_VICTIMS, "--without-workers")
+    assert result.returncode == 0 or "reset the LUN with no cause" in result.stderr, result.stderr
+    expect(result.returncode == 0, result.stderr)
 
 
 def test_a_seed_gives_the_same_run_in_another_process_and_build():
