@@ -138,6 +138,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 - [Keeping the benchmark fair](benchmark.md)
 - [Where the number goes](the-number.md)
+- [What snapshots cost, on a quiet machine](cost-of-snapshots.md)
 - [The simulated SAN: threads, locks and files](san-threads-and-files.md)
 - [Making `--latency 200us` add 200 us](san-latency.md)
 - [Two faults of the emulator that looked like ours](test-guests.md)
