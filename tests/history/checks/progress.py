@@ -5,6 +5,7 @@ import collections
 import itertools
 
 from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, NO_SILENCE, Violation
+from history.checks.space import met_a_full_array
 from history.checks.spans import Spans
 from history.faults.schedule import EVERYONE
 from history.record import NEVER, NO_ANSWER
@@ -85,6 +86,14 @@ def is_expected(history, entry):
     return entry.error == "ESTALE" and not holds and was_removed(history, entry)
 
 
+def may_have_changed_the_size(history, entry):
+    """A full array may have taken a new size that it refused. The mount then says EIO, and not ENOSPC."""
+    handle = history.handles.get(entry.handle)
+    is_on_a_socket = handle and handle.opened.kind == "export"
+    return (entry.error == "EIO" and entry.kind in ("write", "truncate") and not is_on_a_socket
+            and met_a_full_array(history, entry))
+
+
 def check_errors(history):
     saved = saves(history)
     known = {}
@@ -112,6 +121,8 @@ def check_errors(history):
             history.tally["errors on a failed host"] += 1
         elif history.met_failing_commands(entry):
             history.tally["errors from the array"] += 1
+        elif may_have_changed_the_size(history, entry):
+            history.tally["sizes in doubt"] += 1
         else:
             yield Violation(
                 "P8", "an error on a host that was neither killed nor taken over", (entry,)

@@ -216,6 +216,11 @@ def check_errors(history, calls):
             history.met_failing_commands(entry) or is_in_doubt(history, entry, calls)
         ):
             continue
+        # A full array leaves a new size in doubt, and refuses the unlock that ends a turn.
+        is_exposed = entry.kind == "append" or (entry.kind, entry.target) in (
+            ("set", "data"), ("use_open_file", "write"), ("use_open_file", "truncate"))
+        if entry.error == "EIO" and is_exposed and space.met_a_full_array(history, entry):
+            continue
         if entry.handle:
             failed.add(entry.handle)
         if entry.error == NO_ANSWER:
