@@ -54,3 +54,20 @@ five times, and those with guests once or twice. None failed. Two older tests we
 | A status page is a claim, and a claim ends a write's use as a witness of a rollback. The first page falls just where `test_a_rollback_to_just_after_the_last_heartbeat_is_noticed` rolls back. | The rollback was noticed with the page written before the array's end, in flight at it, and sent during the outage. |
 | A count of a quota misses a block that is lent for a whole MiB, and the tests want exact figures. | Six runs with aligned writes were exact. The tests' buffers are seldom aligned. |
 | A stalled status page holds up a restart. | It does not. It does hold up an orderly stop, as any stalled command does. |
+
+## Five later changes, up to 2bf37e2f
+
+These verdicts are model-labelled too, by another reviewer who wrote none of the changes. They come from reading alone.
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| `test_seeds_with_bad_sectors` | Yes. It counts seeds, and asked for more than 200 of 200. | Every seed must still keep every promise. The floor of 50 is a new choice, and lower than the three quarters asked of snapshots. |
+| Seed 3533728 without workers | No. It shows a real breach of P9, which is listed under D25 and not mended. | **Looser.** Any reset with no cause is expected there, and ends the run, so what follows is unchecked. Other failures still fail, and the run with workers is unchanged. |
+| The mutation `queued_login_is_no_failure` | Its seeds no longer reached the case. | Stricter: all eight also run with the guard. |
+| The mutation `region_has_one_owner` | Its seed no longer showed P2 first. | It still requires P2, but is **looser** in its control. `test_scenario` runs seeds 1 to 3 and heeds only `--count`, so nothing shows seed 5 green with the guard. It should run that seed too. |
+| The histories' `EIO` on a full array | Yes. `docs/filesystem.md` allows it for a new size and for a refused unlock. | **Looser than the manual.** It holds only while that host's array is full. But it excuses writes that change no size, a guest's write through the mount, which must get `ENOSPC`, an append's `fdatasync`, and the overwrite before an unlock. No falsified story bounds it. |
+| The guide's daily look | No test changed. | Slightly looser: `test_guide.py` no longer runs `atsfs du`. `test_fleet_view.py` still checks that command. |
+
+**2bf37e2f has an import cycle.** `progress` imports from `space`, `space` from `contents`, and `contents` from `progress`.
+Whichever comes first, the import fails, so no history can be checked at that commit. Moving `met_a_full_array` to
+`history.py` would end it. No wrong name was found.
