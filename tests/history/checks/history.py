@@ -207,3 +207,12 @@ class History:
 
     def untroubled_time(self, host, start, end):
         return end - start - self.trouble(host).amount_within(start, end)
+
+
+def met_a_full_array(history, refusal):
+    """Only while the array was full, and never a read that copies nothing. A request that begins a
+    moment later must succeed."""
+    return (refusal.kind != "read" or refusal.target == "copy") and any(
+        fault.path == "run_out_of_space" and fault.start < refusal.end and refusal.start < fault.end
+        for fault in history.faults_of(refusal.host)
+    )

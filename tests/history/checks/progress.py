@@ -4,8 +4,7 @@ system that refused everything would pass."""
 import collections
 import itertools
 
-from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, NO_SILENCE, Violation
-from history.checks.space import met_a_full_array
+from history.checks.history import AUDIT_LAG, CHANGES, ENDS_THE_DAEMON, NO_SILENCE, Violation, met_a_full_array
 from history.checks.spans import Spans
 from history.faults.schedule import EVERYONE
 from history.record import NEVER, NO_ANSWER

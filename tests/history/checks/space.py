@@ -4,7 +4,7 @@ import bisect
 import itertools
 
 from history.checks.contents import blocks
-from history.checks.history import Violation
+from history.checks.history import Violation, met_a_full_array
 from history.record import NEVER
 from history.settings import MIB
 
@@ -52,15 +52,6 @@ def capacity_at(history, time):
 
 def check_space(history):
     return judge_refusals(history, history.entries)
-
-
-def met_a_full_array(history, refusal):
-    """Only while the array was full, and never a read that copies nothing. A request that begins a
-    moment later must succeed."""
-    return (refusal.kind != "read" or refusal.target == "copy") and any(
-        fault.path == "run_out_of_space" and fault.start < refusal.end and refusal.start < fault.end
-        for fault in history.faults_of(refusal.host)
-    )
 
 
 def judge_refusals(history, entries):
