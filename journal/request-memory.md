@@ -110,3 +110,9 @@ The deepest flood needs more than half of the machine's `fs.aio-max-nr`. Beside 
 - A neighbour waits behind up to 1,024 writes of a deep flood, which may be a GiB.
 - The two listings that are being made are not in the sum. One of 65,000 long names takes about 25 MiB for that moment.
 - Nor are open files, which only their users' limits bound. Exports have [a bound of their own](export-memory.md).
+
+## The frames grew again
+
+Quotas, the tables of qcow2, waits that give way and mending each added a little to a write's coroutines: about 1.4 KiB in all. The backlog still counted
+4.5 KiB, so 16,000 writes in a stall peaked at 192 MiB, where c9a541fd took 165 and the test allows 186. It now counts 6 KiB. Flattening the write path would
+win that back.

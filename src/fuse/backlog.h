@@ -39,7 +39,7 @@ class Backlog {
   // With an eighth more, this is still short of the 65,535 that the kernel lets a mount have.
   static constexpr uint64_t bound_on_requests = 56000;
   // The coroutines of a write that came by a worker and waits for space, as measured.
-  static constexpr uint64_t heap_bytes_per_request = 4 * KiB + 512;
+  static constexpr uint64_t heap_bytes_per_request = 6 * KiB;
   // In place of an inode, for whatever is no read or write on its way: it is always set aside.
   static constexpr uint64_t no_file = 0;
 
