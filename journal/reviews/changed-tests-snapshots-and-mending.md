@@ -68,6 +68,6 @@ These verdicts are model-labelled too, by another reviewer who wrote none of the
 | The histories' `EIO` on a full array | Yes. `docs/filesystem.md` allows it for a new size and for a refused unlock. | **Looser than the manual.** It holds only while that host's array is full. But it excuses writes that change no size, a guest's write through the mount, which must get `ENOSPC`, an append's `fdatasync`, and the overwrite before an unlock. No falsified story bounds it. |
 | The guide's daily look | No test changed. | Slightly looser: `test_guide.py` no longer runs `atsfs du`. `test_fleet_view.py` still checks that command. |
 
-**2bf37e2f has an import cycle.** `progress` imports from `space`, `space` from `contents`, and `contents` from `progress`.
+**2bf37e2f had an import cycle, which 58d1edae broke.** `progress` imports from `space`, `space` from `contents`, and `contents` from `progress`.
 Whichever comes first, the import fails, so no history can be checked at that commit. Moving `met_a_full_array` to
 `history.py` would end it. No wrong name was found.

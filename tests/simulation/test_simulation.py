@@ -101,7 +101,7 @@ def test_a_seed_gives_the_same_run_in_another_process_and_build():
 def test_scenario(name):
     """With every seed in which a mutation may go red, or its red would show nothing."""
     mutations = "\n".join(mutation["run"] for mutation in MUTATIONS.values())
-    counts = re.findall(rf"scenario {name} --count (\d+)", mutations)
+    counts = re.findall(rf"scenario {name} --(?:count|seed) (\d+)", mutations)
     run("scenario", name, "--count", max([3, *map(int, counts)]))
 
 
