@@ -71,3 +71,6 @@ These verdicts are model-labelled too, by another reviewer who wrote none of the
 **2bf37e2f had an import cycle, which 58d1edae broke.** `progress` imports from `space`, `space` from `contents`, and `contents` from `progress`.
 Whichever comes first, the import fails, so no history can be checked at that commit. Moving `met_a_full_array` to
 `history.py` would end it. No wrong name was found.
+
+After these verdicts, the histories' excuse was narrowed to truncates and to writes past what their handle had written, and got a falsified story.
+A mutation's chosen seed also runs with its guard. Nobody else has read those changes.

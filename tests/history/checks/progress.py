@@ -88,9 +88,18 @@ def is_expected(history, entry):
 def may_have_changed_the_size(history, entry):
     """A full array may have taken a new size that it refused. The mount then says EIO, and not ENOSPC."""
     handle = history.handles.get(entry.handle)
-    is_on_a_socket = handle and handle.opened.kind == "export"
-    return (entry.error == "EIO" and entry.kind in ("write", "truncate") and not is_on_a_socket
-            and met_a_full_array(history, entry))
+    if entry.error != "EIO" or not met_a_full_array(history, entry) or (handle and handle.opened.kind == "export"):
+        return False
+    if entry.kind != "write":
+        return entry.kind == "truncate"
+    size = 0  # the least that this handle can be sure of
+    for other in sorted(history.by_file[entry.file], key=lambda other: other.start):
+        is_done = other.ok and other.end <= entry.start and other.handle == entry.handle
+        if other.kind == "truncate" and other.start <= entry.end:
+            size = other.offset if is_done else min(size, other.offset)
+        elif other.kind == "write" and is_done:
+            size = max(size, other.offset + other.length)
+    return entry.offset + entry.length > size
 
 
 def check_errors(history):

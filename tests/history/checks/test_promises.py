@@ -280,6 +280,13 @@ def array_fails_another_hosts_commands(story, falsified):
 
 
 @STORIES.of("P8", progress.check_errors)
+def full_array_leaves_a_size_in_doubt(story, falsified):
+    image = story.holder("h0")
+    story.fault("run_out_of_space", "h0", 2)
+    image.write(error="EIO", offset=0 if falsified else 1 << 40)
+
+
+@STORIES.of("P8", progress.check_errors)
 def full_array_fails_a_host_that_had_to_resend(story, falsified):
     image = story.holder("h0")
     story.fault("run_out_of_space", "h0", 2)
