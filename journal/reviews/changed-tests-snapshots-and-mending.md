@@ -74,3 +74,4 @@ Whichever comes first, the import fails, so no history can be checked at that co
 
 After these verdicts, the histories' excuse was narrowed to truncates and to writes past what their handle had written, and got a falsified story.
 A mutation's chosen seed also runs with its guard. Nobody else has read those changes.
+Nor this one: a failed `atsfs ticket` is now judged from its guest's open, like any call on that descriptor. A kill just before it had been overlooked.
