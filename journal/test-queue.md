@@ -60,3 +60,9 @@ The costs are now that run's. Two tests failed:
 
 - One showed [a real race](bugs/source-was-not-heard-yet.md), which only a quick machine reaches.
 - The benchmark's `storm-busy` shed requests. It offers half of the rate that it has just reached, and the queue's first minutes are its busiest. It now runs alone, with the same checks.
+
+## The guide runs alone
+
+Its hosts now also run `atsfs vm watch` and publish pages of status. Beside the other tests and a second copy of itself it took 1,636 s, where it is allowed 1,500,
+on a machine on which the simulation took 1.4 times its recorded time. So it now runs alone, which makes a whole run some twenty minutes longer, and the package
+compiles the hook's modules. Neither gain has been measured. Its three runs of `atsfs check` through an emulated daemon take about 100 s each, and are the next thing to shorten.

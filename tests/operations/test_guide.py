@@ -266,6 +266,7 @@ def story():
         yield Story(Site(stack, image, directory), packages)
 
 
+@pytest.mark.alone  # its hosts have one emulated processor each, and it must end in time
 @pytest.mark.timeout(3000)
 def test_an_operator_follows_the_guide(story):
     try:
