@@ -1,5 +1,6 @@
 """Runs one scenario's subjects in turn, round after round, and keeps their figures."""
 
+import fcntl
 import operator
 import shutil
 import sys
@@ -8,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from subjects import SUBJECTS, Setting, in_parallel
+from subjects import SUBJECTS, Setting, Subject, in_parallel
 
 OURS = ("baseline", "previous", "atsfs")
 EVERYONE = ("direct", "thick", "qcow2", *OURS)
@@ -77,24 +78,36 @@ class Contest:
         scratch = self.options.scratch / "subjects"
         scratch.mkdir()
         with ExitStack() as stack:
+            stack.callback(self.hold_machine, fcntl.LOCK_UN)
             stack.callback(shutil.rmtree, scratch)
             names = [name for name in names if name in self.options.subjects]
             subjects = [
                 SUBJECTS[name](name, scratch / name, setting, self.options) for name in names
             ]
             stack.callback(in_parallel, lambda subject: subject.close(), subjects)
+            self.hold_machine(fcntl.LOCK_SH)
             self.say(f"starting {', '.join(names)}")
             in_parallel(lambda subject: subject.start(), subjects)
-            in_parallel(lambda subject: subject.rest(), subjects)
+            self.rest(subjects)
             time.sleep(self.scaled(settling_seconds, 0))
             yield subjects
+
+    def hold_machine(self, how: int) -> None:
+        """Benchmarks that take turns may start together and rest at any time, but measure alone."""
+        if self.options.turns:
+            fcntl.flock(self.options.turns, how)
+
+    def rest(self, subjects: list[Subject]) -> None:
+        """Waits for their background work, and lends the machine out meanwhile."""
+        self.hold_machine(fcntl.LOCK_UN)
+        in_parallel(lambda subject: subject.rest(), subjects)
+        self.hold_machine(fcntl.LOCK_EX)
 
     def turns(self, subjects):
         """The order is reversed in every other round, so that a drift favours nobody."""
         for _ in self.rounds():
             for subject in self.in_order(subjects):
-                for each in subjects:  # one's background work would take cores from the other
-                    each.rest()
+                self.rest(subjects)
                 yield subject
 
     def rounds(self):

@@ -7,12 +7,13 @@ from statistics import median
 
 from targets import TARGETS
 
-COLUMNS = ["atsfs", "previous", "baseline", "direct", "thick", "qcow2"]
+COLUMNS = ["atsfs", "previous", "baseline", "direct", "thick", "qcow2", "overlay"]
 HEADINGS = ["Work", "Setting", "atsfs", "Ratio", "Target", "Verdict", *COLUMNS[1:]]
 COLOURS = {
     "direct": "#999999",
     "thick": "#0072b2",
     "qcow2": "#e69f00",
+    "overlay": "#d55e00",
     "baseline": "#8fd3bd",
     "previous": "#4db896",
     "atsfs": "#009e73",
@@ -23,18 +24,20 @@ PERCENTILES = {"p50_ms": "median, ms", "p99_ms": "p99, ms", "p999_ms": "p99.9, m
 PLOTS = {  # by scenario: each panel's figure and title
     "storm": PERCENTILES,
     "storm-snapshots": PERCENTILES,
+    "storm-clones": PERCENTILES,
     "one-image": {
         name: f"{name.replace('_', ' ')}/s" for name in ("reads", "overwrites", "first_writes")
     },
     "growth": {f"rate_{hosts}": f"first writes/s, hosts: {hosts}" for hosts in (1, 16, 48)},
     "host": {
-        "reads_8": "reads/s, 8 guests",
-        "overwrites_8": "overwrites/s",
-        "growth": "growth, MiB/s",
+        "reads_16": "reads/s, 16 guests",
+        "overwrites_16": "overwrites/s",
+        "first_writes_16": "first writes/s",
     },
     "fleet": PERCENTILES,
     "fleet-trim": {"calm_p99_ms": "p99 before, ms", "p99_ms": "p99 meanwhile", "freed_mib_per_s": "MiB freed/s"},
     "many-deaths": {"writable_s": "all writable, s", "longest_s": "longest request, s", "resets": "resets"},
+    "bad-week": {"many-deaths_writable_s": "writable after 32 deaths, s", "power-cut_writable_s": "after a power cut"},
     "neighbours": {
         "alone_p99_ms": "p99 alone, ms",
         "flood_p99_ms": "beside small writes",
@@ -183,9 +186,8 @@ def plot(figures, directory):
         for axes, (figure, title) in zip(drawing.subplots(1, len(panels)), panels.items()):
             draw_panel(axes, dict(settings_of(figures, name)), figure)
             axes.set_title(f"{name}: {title}")
-        drawing.legend(
-            *drawing.axes[0].get_legend_handles_labels(), loc="upper left", bbox_to_anchor=(1, 0.95)
-        )
+        bars = {bar.get_label(): bar for bar in drawing.axes[0].containers}
+        drawing.legend(bars.values(), bars.keys(), loc="upper left", bbox_to_anchor=(1, 0.95))
         drawing.savefig(directory / f"{name}.png", dpi=80, bbox_inches="tight")
 
 
@@ -204,7 +206,7 @@ def draw_panel(axes, settings, figure):
                     median(values),
                     width,
                     color=COLOURS[subject],
-                    label=None if index else subject,
+                    label=subject,
                 )
                 axes.plot([x] * len(values), values, "k.", markersize=3)
     axes.set_xticks(range(len(settings)), [setting.replace(" ", "\n") for setting in settings])

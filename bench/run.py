@@ -20,6 +20,7 @@ sys.path.append(str(ROOT / "tools"))
 import report
 import scenarios_backups
 import scenarios_bad_days
+import scenarios_clones
 import scenarios_fleet
 import scenarios_freeing
 import scenarios_growth
@@ -28,6 +29,7 @@ import scenarios_image
 import scenarios_kernel
 import scenarios_neighbours
 import scenarios_reserve
+import scenarios_small_writes
 import scenarios_snapshots
 import scenarios_tails
 from contest import Contest
@@ -44,6 +46,7 @@ SCENARIOS = {
     "storm-99": (scenarios_growth.storm_99, FRONT_ENDS, LATENCIES),
     "storm-busy": (scenarios_growth.storm_busy, FRONT_ENDS, LATENCIES),
     "storm-cold": (scenarios_growth.storm_cold, FRONT_ENDS, LATENCIES),
+    "storm-no-fua": (scenarios_growth.storm_no_fua, FRONT_ENDS, LATENCIES),
     "storm-volatile": (scenarios_growth.storm_volatile, FRONT_ENDS, LATENCIES),
     "storm-failing": (scenarios_growth.storm_failing, FRONT_ENDS, LATENCIES),
     "storm-short": (scenarios_growth.storm_short, FRONT_ENDS, LATENCIES),
@@ -52,7 +55,9 @@ SCENARIOS = {
     "one-image": (scenarios_image.one_image, FRONT_ENDS, LATENCIES),
     "pinned": (scenarios_image.one_image_pinned, ["vhost"], LATENCIES),
     "sequential": (scenarios_image.sequential, FRONT_ENDS, LATENCIES),
+    "small-writes": (scenarios_small_writes.small_writes, ["fuse", "file"], LATENCIES),
     "host": (scenarios_host.host, FRONT_ENDS, LATENCIES),
+    "host-two-keys": (scenarios_host.host_with_two_keys, FRONT_ENDS, LATENCIES),
     "multipath": (scenarios_kernel.multipath, ["fuse", "vhost"], LATENCIES),
     "multipath-threads": (scenarios_kernel.multipath_threads, ["fuse", "vhost"], LATENCIES),
     "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),
@@ -61,10 +66,8 @@ SCENARIOS = {
     "restart": (scenarios_fleet.restart, ["fuse"], LATENCIES),
     "mount": (scenarios_fleet.mount_and_check, ["fuse"], LATENCIES),
     "few-keys": (scenarios_bad_days.few_keys, ["fuse"], ["200us"]),
-    "many-deaths": (scenarios_bad_days.many_deaths, ["fuse"], ["200us"]),
-    "power-cut": (scenarios_bad_days.power_cut, ["fuse"], ["200us"]),
-    "controller": (scenarios_bad_days.controller, ["fuse"], ["200us"]),
-    "restart-all": (scenarios_bad_days.restart_all, ["fuse"], ["200us"]),
+    **{name: (scenarios_bad_days.by_itself(day), ["fuse"], ["200us"]) for name, day in scenarios_bad_days.DAYS.items()},
+    "bad-week": (scenarios_bad_days.bad_week, ["fuse"], ["200us"]),
     "neighbours": (scenarios_neighbours.neighbours, FRONT_ENDS, LATENCIES),
     "footprint": (scenarios_neighbours.footprint, FRONT_ENDS, LATENCIES),
     "slow-fsync": (scenarios_tails.slow_fsync, FRONT_ENDS, LATENCIES),
@@ -75,6 +78,10 @@ SCENARIOS = {
     "fleet-trim": (scenarios_freeing.fleet_trim, ["fuse"], LATENCIES),
     "mass-delete": (scenarios_freeing.mass_delete, ["fuse"], LATENCIES),
     "storm-snapshots": (scenarios_snapshots.storm_snapshots, FRONT_ENDS, LATENCIES),
+    "storm-clones": (scenarios_clones.storm_clones, FRONT_ENDS, LATENCIES),
+    "clone": (scenarios_clones.largest_clone, ["vhost"], LATENCIES),
+    "many-clones": (scenarios_clones.many_clones, ["fuse"], LATENCIES),
+    "clone-reads": (scenarios_clones.clone_reads, FRONT_ENDS, ["200us"]),
     "many-snapshots": (scenarios_snapshots.many_snapshots, FRONT_ENDS, LATENCIES),
     "night": (scenarios_snapshots.night, FRONT_ENDS, LATENCIES),
     "volume-fills": (scenarios_snapshots.volume_fills, ["fuse"], LATENCIES),
@@ -124,6 +131,7 @@ def parse_options():
     add("--rounds", type=int)
     add("--brief", action="store_true", help="end with a short table of medians, and draw no plots")
     add("--raw", metavar="PATTERN", help="end with every round of the figures whose names match")
+    add("--turns", type=argparse.FileType("a"), metavar="FILE", help="take turns with benchmarks that name it too")
     add("--sessions", type=int, help="of each atsfs host")
     add("--write-cache", action="store_true", help="every guest switches its write cache on")
     add(
@@ -181,8 +189,10 @@ def measure(options):
                 if left_out or front_end not in options.front_ends:
                     continue
                 title = f"{name} {front_end} {latency}"
-                scenario(Contest(title, front_end, latency, options, figures.setdefault(title, {})))
-                save(figures, options.output)
+                try:
+                    scenario(Contest(title, front_end, latency, options, figures.setdefault(title, {})))
+                finally:
+                    save(figures, options.output)
     return figures
 
 

@@ -102,6 +102,11 @@ def storm_volatile(contest):
     storm(contest, ("direct", "thick", *OURS), cache="volatile")
 
 
+def storm_no_fua(contest):
+    """The storm on an array that reports no cache and has no FUA, as Linux LIO does."""
+    storm(contest, ("direct", "thick", *OURS), {"no_fua": True})
+
+
 def storm_short(contest):
     """The storm on an array that serves 60,000 commands a second, for all hosts together."""
     storm(contest, ("thick", *OURS), {"command_rate": SHORT_ARRAY_COMMANDS})

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from contest import OURS
+from contest import OURS, Contest
 from subjects import MIB, WHOLE_BLOCKS
 
 GUEST_COUNTS = (1, 4, 8, 16)
@@ -70,11 +70,16 @@ def queue_trials(contest):
                 yield Trial(f"{work}_queues_{queues}", [stream], {"queues": queues})
 
 
-def host(contest):
+def host(contest, sessions=None):
     """1 to 16 busy guests on one host: small and large requests, and one image with four queues."""
     for trials in (small_trials, threaded_trials, large_trials, queue_trials):
         if trials := list(trials(contest)):
-            run_trials(contest, trials)
+            run_trials(contest, trials, sessions)
+
+
+def host_with_two_keys(contest: Contest) -> None:
+    """The same on two sessions, which is what each of 120 hosts has on a LUN with 256 keys."""
+    host(contest, sessions=2)
 
 
 def planned_mib(trials, guests):
@@ -84,7 +89,7 @@ def planned_mib(trials, guests):
     return written // MIB + guests * WORKING_BLOCKS + METADATA_MIB
 
 
-def run_trials(contest, trials):
+def run_trials(contest, trials, sessions):
     """Each round has new arrays and servers, since what they wrote stays in memory."""
     plans, casts = [], []
     for trial in trials:
@@ -94,6 +99,7 @@ def run_trials(contest, trials):
     setting = {
         "hosts": len(plans),
         "daemons": 1,
+        "sessions": sessions,
         "array_options": {"in_memory": f"{contest.scaled(planned_mib(trials, len(plans)), 1)}M"},
         "peculiar": dict(enumerate(plans)),
         "working_blocks": contest.scaled(WORKING_BLOCKS, 8),

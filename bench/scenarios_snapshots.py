@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import count
 
-from contest import EVERYONE, OURS, Contest
+from contest import OURS, Contest
 from processes import wait_until
 from scenarios_freeing import BUSY_IMAGES, REQUESTS_PER_HOST
 from scenarios_growth import Storm
@@ -39,12 +39,19 @@ def steady_traffic(hosts: int) -> dict[int, dict[str, object]]:
 
 def storm_snapshots(contest: Contest) -> None:
     """The storm just after every image was snapshotted, so that each write lies over older data."""
+
+    def renew(subject: Atsfs) -> None:
+        on_every_host(subject, partial(snapshot, subject, "create", name=f"r{contest.round}"))
+
+    storm_over_older_data(contest, renew, allocated=True)
+
+
+def storm_over_older_data(contest: Contest, renew: Callable[[Atsfs], None], **setting: bool) -> None:
     plan = Storm(contest)
-    names = [name for name in EVERYONE if name not in OURS] + OUR_SNAPSHOTS
-    with contest.subjects(names, **plan.setting, allocated=True) as subjects:
+    with contest.subjects(["direct", "thick", "overlay", *OUR_SNAPSHOTS], **plan.setting, **setting) as subjects:
         for subject in contest.turns(subjects):
             if subject.name in OURS:
-                on_every_host(subject, partial(snapshot, subject, "create", name=f"r{contest.round}"))
+                renew(subject)
             measured = contest.measure(subject, plan.streams, plan.seconds)
             contest.record(
                 subject,

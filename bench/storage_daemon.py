@@ -56,20 +56,17 @@ class StorageDaemon:
         url = urlparse(url)
         _, target, lun = url.path.split("/")
         self._call("qmp_capabilities", {})
-        self._call(
-            "blockdev-add",
-            {
-                "driver": "iscsi",
-                "node-name": "lun",
-                "transport": "tcp",
-                "portal": url.netloc,
-                "target": target,
-                "lun": int(lun),
-                "header-digest": "none",
-                "initiator-name": f"iqn.2027-01.dev.atsfs:{name}",
-                **self.manner,
-            },
-        )
+        self.lun = {
+            "driver": "iscsi",
+            "transport": "tcp",
+            "portal": url.netloc,
+            "target": target,
+            "lun": int(lun),
+            "header-digest": "none",
+            "initiator-name": f"iqn.2027-01.dev.atsfs:{name}",
+            **self.manner,
+        }
+        self._call("blockdev-add", {**self.lun, "node-name": "lun"})
 
     def add_thick(self, offset, size, node="image"):
         self._call(
@@ -84,7 +81,7 @@ class StorageDaemon:
             },
         )
 
-    def add_qcow2(self, offset, size, tuning=QCOW2_FORMAT):
+    def add_qcow2(self, offset, size, tuning=QCOW2_FORMAT, **backing):
         self.add_thick(offset, size, node="slice")
         qcow2 = {"driver": "qcow2", "file": "slice"}
         options = {**qcow2, "size": size, **tuning}
@@ -94,7 +91,14 @@ class StorageDaemon:
         if "error" in job:
             raise RuntimeError(f"qemu-storage-daemon cannot create qcow2: {job['error']}")
         self._call("job-dismiss", {"id": "create"})
-        self._call("blockdev-add", {**qcow2, "node-name": "image", **QCOW2_OPEN})
+        self._call("blockdev-add", {**qcow2, "node-name": "image", **QCOW2_OPEN, **backing})
+
+    def add_overlay(self, offset: int, size: int) -> None:
+        """Tuned qcow2 over a raw template, which all share: the first slice of the LUN."""
+        # QEMU lets no backing file share a node with its overlay.
+        session = self.lun | {"initiator-name": self.lun["initiator-name"] + ":template"}
+        template = {"driver": "raw", "file": session, "offset": 0, "size": size, "read-only": True}
+        self.add_qcow2(size + offset, size, backing=template)
 
     def export(self, front_end, path, queues):
         export = {"id": f"export{path.name}", "node-name": "image", "writable": True, **self.thread}

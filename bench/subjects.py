@@ -23,6 +23,7 @@ from storage_daemon import StorageDaemon
 
 MIB = 1 << 20
 LARGEST_IMAGE = "image-0000.raw"  # fully mapped by atsfs-age
+TEMPLATE = f"{LARGEST_IMAGE}@template"
 SPARE_IMAGES = 126
 FRESH_MARGIN = 30
 IMAGES_PER_DAEMON = {"fuse": 32, "file": 32, "vhost": 63}  # of QEMU's, in the fleet
@@ -44,6 +45,7 @@ class Setting:
     daemons: int | None = None  # atsfs only: the guests of any further "hosts" are on the first
     cold_maps: bool = False  # atsfs only: whenever guests start, their images are new to the host
     allocated: bool = False  # atsfs only: the fresh blocks are no holes
+    cloned: bool = False  # atsfs only: whenever guests start, they get new clones of a full template
     sequential: bool = False
     percent_full: int = 0  # atsfs only: the volume is aged, and the images are among its old ones
     grace: str = "15s"
@@ -235,6 +237,14 @@ class StockQcow2(Thick):
     add_node = staticmethod(partial(StorageDaemon.add_qcow2, tuning={}))
 
 
+class Overlay(Thick):
+    add_node = staticmethod(StorageDaemon.add_overlay)
+
+    def provide_image(self, host: int, number: int) -> dict[str, object]:
+        """Without a flush it would never write its tables, and no write would be durable."""
+        return super().provide_image(host, number) | {"switch_cache_on": True}
+
+
 class Atsfs(Subject):
     """Under the names "baseline" and "previous", it runs the programs of an earlier commit."""
 
@@ -242,8 +252,6 @@ class Atsfs(Subject):
         setting, options = self.setting, self.options
         self.programs = options.older_programs.get(self.name, options.programs)
         usage = subprocess.check_output([self.programs / "atsfs", "format", "--help"], text=True)
-        if self.front_end == "file" and self.name in options.older_programs:
-            self.front_end = "fuse"  # which was their way to a file
         self.callback(self.unmount_files)
         deadline = "grace" if "--grace" in usage else "stale_window"  # atsfs 0.1 had only one
         sessions = setting.sessions or options.sessions
@@ -264,6 +272,8 @@ class Atsfs(Subject):
             )
         )
         self.array = self.lab.san
+        if setting.cloned:
+            self.lab.atsfs("snapshot", "create", self.path(TEMPLATE, 0))
 
     def unmount_files(self, host=r"\d+"):
         """The exports of a host that was killed, or of all."""
@@ -307,6 +317,10 @@ class Atsfs(Subject):
         with open(self.path(image, host), "ab") as file:
             file.truncate(os.fstat(file.fileno()).st_size + extra_bytes)
 
+    def clone(self, image: str, host: int, snapshot: str = TEMPLATE) -> str:
+        self.lab.atsfs("clone", self.path(snapshot, host), self.path(image, host))
+        return image
+
     def offer(self, image, host):
         """Returns the address at which a guest on `host` finds the image."""
         path = self.path(image, host)
@@ -330,6 +344,8 @@ class Atsfs(Subject):
     def provide_image(self, host, number):
         if self.setting.cold_maps:
             return self.provide_cold_image(host, number)
+        if self.setting.cloned:
+            return {"address": self.offer(self.clone(f"clone-{self.openings}-{number}", host), host)}
         image = image_name(number)
         self.lengthen(image, host, self.setting.image_bytes)  # in case its holes are too few
         if self.setting.allocated:
@@ -358,6 +374,7 @@ SUBJECTS = {
     "thick": Thick,
     "qcow2": Qcow2,
     "stock-qcow2": StockQcow2,
+    "overlay": Overlay,
     "baseline": Atsfs,
     "previous": Atsfs,
     "atsfs": Atsfs,

@@ -1,7 +1,7 @@
 """What atsfs should achieve, one row of the table each. The number comes first."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import repeat
 from statistics import median
@@ -52,16 +52,23 @@ def budget(by_subject, figure):
     return [MEMORY_MIB + MEMORY_MIB_PER_WORKER * count for count in workers]
 
 
+EXPORTS_RATES = {"reads_16": 1.5, "overwrites_16": 1.5, "first_writes_16": 1}  # to thick's
+
+
 def host_targets():
     for work in SMALL_WORKS | THREADED_WORKS:
         for guests in GUEST_COUNTS:
             title, figure = f"One host, guests: {guests}, {work.replace('_', ' ')}", f"{work}_{guests}"
             for front_end, bound in {"fuse": 0.8, "file": 1, "vhost": 1}.items():
                 bound = None if work == "first_writes" else bound
+                bound = EXPORTS_RATES.get(figure, bound) if front_end != "fuse" else bound
                 yield rate("host", f"{title}, requests/s", figure, "thick", bound, only_with=front_end)
             if guests >= 8:
-                yield rate("host", f"{title}, requests/s", figure, "direct", only_with="vhost")
-            yield cost("host", f"{title}, CPU us for each", f"{figure}_cpu_us", "thick")
+                bound = 0.8 if figure in ("reads_16", "overwrites_16") else None
+                yield rate("host", f"{title}, requests/s", figure, "direct", bound, only_with="vhost")
+            bounds = {"fuse": None, "file": 0.5, "vhost": 0.4} if figure == "reads_16" else {"": None}
+            for front_end, bound in bounds.items():
+                yield cost("host", f"{title}, CPU us for each", f"{figure}_cpu_us", "thick", bound, only_with=front_end)
     for figure, work in {"large_reads": "1 MiB reads", "growth": "sequential growth"}.items():
         title = f"One host, guests: 8, {work}, MiB/s"
         yield rate("host", title, figure, "direct", only_with="vhost")
@@ -87,8 +94,29 @@ def zeroing_targets(scenario, array, paces):
     yield rate(scenario, f"{array}: depth 32, first writes/s", "rate_most")
 
 
+BAD_DAYS = [
+    cost("few-keys", "120 hosts with two paths: keys in use", "keys_2_paths", bound=256),
+    cost("few-keys", "48 hosts with four paths: keys in use", "keys_4_paths", bound=182),
+    cost("many-deaths", "32 of 120 hosts die: resets", "resets", bound=2),
+    cost("many-deaths", "Until every image is writable, s", "writable_s", bound=30),
+    cost("many-deaths", "The survivors' longest request, s", "longest_s", bound=5),
+    cost("power-cut", "A power cut of everything: resets", "resets"),
+    cost("power-cut", "Until every image is writable, s", "writable_s", bound=60),
+    cost("controller", "A controller fails: resets", "resets"),
+    cost("controller", "The longest request, s", "longest_s", bound=5),
+    cost("restart-all", "Every daemon restarts in turn: resets", "resets", bound=0),
+    cost("restart-all", "The most changes of keys for one restart", "key_changes", bound=10),
+    cost("destroyed-pages", "4 KiB are destroyed, three times: errors and fences", "errors", bound=0),
+    cost("status", "The first status of 15,000 images, s", "status_s", bound=1),
+    cost("status", "MiB that it reads", "status_mib", bound=16),
+    cost("status", "Their check, s", "check_s", bound=60),
+]
+
 TARGETS = [
-    cost("storm", "The number: first write + fsync, p99 ms", "p99_ms", "thick", 1.05),
+    *(
+        cost("storm", "The number: first write + fsync, p99 ms", "p99_ms", "thick", bound, only_with=setting)
+        for setting, bound in {"vhost 200us": 1, "file 200us": 0.9, "fuse 200us": 0.9, "1ms": 1}.items()
+    ),
     cost("storm", "The number, against the previous version", "p99_ms", "previous", 1),
     cost("storm", "The number, against the bare LUN", "p99_ms", "direct"),
     cost("storm", "Storm, the array's commands for each first write", "commands_per_write", bound=3.2),
@@ -103,6 +131,7 @@ TARGETS = [
     rate("storm-busy", "Its other guests, requests/s", "served_rate", "thick"),
     cost("storm-cold", "The number with cold maps, p99 ms", "p99_ms", "thick", 1.25),
     cost("storm-volatile", "The number with a volatile cache, p99 ms", "p99_ms", "thick", 1.25),
+    cost("storm-no-fua", "The number with no cache and no FUA, p99 ms", "p99_ms", "thick", 1.3),
     cost("storm-failing", "The number while a host fails, p99 ms", "p99_ms", "thick", 1.25),
     cost("storm-short", "The number on an array short of commands, p99 ms", "p99_ms", "thick"),
     cost("round-trips", "Commands in series for a first write", "commands_in_series", bound=1),
@@ -119,6 +148,7 @@ TARGETS = [
     rate("one-image", "One image, first writes/s", "first_writes", "qcow2", 3),
     rate("one-image", "One image, first writes/s", "first_writes", "stock-qcow2"),
     *host_targets(),
+    *(replace(row, scenario="host-two-keys", title=f"{row.title}, two keys", bound=None) for row in host_targets()),
     *multipath_targets("multipath", "rings", 0.8),
     *multipath_targets("multipath-threads", "threads", None),
     rate("pinned", "One image, pinned, reads/s", "reads", "thick", 1),
@@ -126,6 +156,10 @@ TARGETS = [
     rate("pinned", "One image, pinned, overwrites/s", "overwrites", "thick", 1),
     rate("pinned", "One image, pinned, overwrites/s", "overwrites", "direct"),
     rate("pinned", "One image, pinned, first writes/s", "first_writes", "thick", 0.9),
+    rate("small-writes", "512 bytes at random, writes/s", "sector_random", "aligned_random", 0.45),
+    rate("small-writes", "512 bytes in order, writes/s", "sector_log", "aligned_log", 0.9),
+    rate("small-writes", "4 KiB in order from sector 63, writes/s", "misaligned_log", "aligned_log", 0.67),
+    rate("small-writes", "Appends of 10 KiB, writes/s", "appends", "aligned_log", 0.67),
     cost("one-image", "CPU us for a read", "reads_cpu_us", "thick", 1),
     cost("one-image", "CPU us for an overwrite", "overwrites_cpu_us", "thick", 1),
     cost("one-image", "CPU us for a first write", "first_writes_cpu_us", "thick", 1),
@@ -163,26 +197,26 @@ TARGETS = [
     cost("slow-fsync", "Beside an fsync that takes 1 s, p99 ms", "p99_ms", "alone_p99_ms"),
     cost("heartbeat", "The latest heartbeat in a flood, ms late", "delay_ms"),
     cost("silent-path", "With one path of four silent at times, p99 ms", "p99_ms", "calm_p99_ms", 2),
-    cost("few-keys", "120 hosts with two paths: keys in use", "keys_2_paths", bound=256),
-    cost("few-keys", "48 hosts with four paths: keys in use", "keys_4_paths", bound=182),
-    cost("many-deaths", "32 of 120 hosts die: resets", "resets", bound=2),
-    cost("many-deaths", "Until every image is writable, s", "writable_s", bound=30),
-    cost("many-deaths", "The survivors' longest request, s", "longest_s", bound=5),
-    cost("power-cut", "A power cut of everything: resets", "resets"),
-    cost("power-cut", "Until every image is writable, s", "writable_s", bound=60),
-    cost("controller", "A controller fails: resets", "resets"),
-    cost("controller", "The longest request, s", "longest_s", bound=5),
-    cost("restart-all", "Every daemon restarts in turn: resets", "resets", bound=0),
-    cost("restart-all", "The most changes of keys for one restart", "key_changes", bound=10),
+    *BAD_DAYS,
+    *(replace(row, scenario="bad-week", figure=f"{row.scenario}_{row.figure}") for row in BAD_DAYS),
     cost("checkpoints", "With checkpoints and wraps, p99.9 ms", "p999_ms", "thick", 2),
     rate("checkpoints", "Wraps of the journal meanwhile", "wraps", bound=1),
     cost("fleet-trim", "Every host trims: guests' p99 ms", "p99_ms", "calm_p99_ms", 2),
-    rate("fleet-trim", "Every host trims: MiB freed a second", "freed_mib_per_s"),
+    rate("fleet-trim", "Every host trims: MiB freed a second", "freed_mib_per_s", bound=3641),
     cost("mass-delete", "1,000 images are deleted: guests' p99 ms", "p99_ms", "calm_p99_ms", 2),
     rate("mass-delete", "MiB freed a second, for 25 TiB in two hours", "freed_mib_per_s", bound=3641),
     cost("storm-snapshots", "The number just after a snapshot, p99 ms", "p99_ms", "thick", 1.25),
-    cost("storm-snapshots", "The number just after a snapshot, p99 ms", "p99_ms", "qcow2", 0.5),
+    cost("storm-snapshots", "The number just after a snapshot, p99 ms", "p99_ms", "overlay", 0.5),
     cost("storm-snapshots", "Blocks zeroed meanwhile", "blocks_zeroed"),
+    cost("storm-clones", "The number on fresh clones, p99 ms", "p99_ms", "thick", 1.25),
+    cost("storm-clones", "The number on fresh clones, p99 ms", "p99_ms", "overlay", 0.5),
+    cost("clone", "A snapshot of a full 4 TiB under load, ms", "snapshot_ms", bound=100),
+    cost("clone", "Its first clone, ms", "first_clone_ms", bound=100),
+    cost("clone", "A later one, from another host, ms", "later_clone_ms", bound=100),
+    cost("clone", "The longest request meanwhile, ms", "longest_ms", bound=5),
+    cost("many-clones", "1,000 clones from 48 hosts, s", "seconds", bound=10),
+    rate("clone-reads", "Reads/s of a clone's origin", "depth_1", "depth_0", 0.9),
+    rate("clone-reads", "The same, 8 clones deep", "depth_8", "depth_0"),
     rate("many-snapshots", "Under 32 snapshots, reads/s", "reads", "plain_reads", 0.9),
     rate("many-snapshots", "Under 32 snapshots, overwrites/s", "overwrites", "plain_overwrites", 0.9),
     cost("night", "Snapshot, send and delete everywhere: guests' p99 ms", "p99_ms", "calm_p99_ms", 1.5),

@@ -40,11 +40,16 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A verdict binds the guest](binding-the-guest.md)
 - [Filling the journals](filled-journals.md)
 - [Snapshots: several versions of a MiB](snapshots.md)
+- [The early answer: a first write over older data in one round trip](early-answer.md)
 - [The collector](collector.md)
+- [Keeping a clone's origin, and flattening](origins.md)
 - [Searching a full volume](full-volume.md)
+- [Clones: making one, and reading through its origin](clones.md)
 - [Reading snapshots, and backups](backups.md)
 - [Commands for snapshots: from any host, and safe to repeat](snapshot-commands.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
+- [Silent hosts are suspended, and can come back](suspension.md)
+- [The bad days on real processes](bad-days.md)
 - [Tickets: one rule for stale guests](tickets.md)
 - [Freeing has a pace, and shares its visits](freeing-pace.md)
 
@@ -64,6 +69,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Linux LIO: two defects that a first test missed](linux-lio.md)
 - [What no host can cure, between it and the array](incurable-on-the-array.md)
 - [One initiator name on two machines](initiator-names.md)
+- [A spare, and a host that was fenced before the upgrade](unrecorded-hosts.md)
 - [A budget of keys](key-budget.md)
 - [A map of iSCSI paths only says where to log in](own-logins-for-maps.md)
 - [Noticing a rollback to just after a heartbeat](recent-changes.md)
@@ -95,6 +101,11 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The last bugs of tickets](last-bugs-of-tickets.md)
 - [Restarting a dead host's domains](restarting-domains.md)
 - [Migrations of real guests under faults](ticket-campaign.md)
+- [The plug-in for Proxmox VE](proxmox-plug-in.md)
+- [swtpm is a guest](tpm-state.md)
+- [Saved memory, and media that are rewritten](saved-memory-and-media.md)
+- [Managers that look at every file](pools-and-listings.md)
+- [Small reads in a row, and copies](reading-ahead.md)
 
 ## Speed
 
@@ -116,12 +127,18 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A fixed number of sessions, shared with the core](fixed-sessions.md)
 - [A spare place for a host that joins](spare-place.md). **No longer holds.**
 - [First writes on workers](first-writes-on-workers.md)
+- [A write vouches for its fsync](vouched-fsync.md)
+- [A worker visits the core](visits.md)
+- [Convoys, and blocks and journal room that are lent ahead](lending.md)
+- [Workers flush their own writes](workers-flushes.md)
 - [Workers on kernel devices](kernel-workers.md)
 - [One lookup for the core and the workers](one-lookup.md)
 - [Requests in convoy](convoys.md)
 - [Staying awake after an answer](staying-awake.md)
 - [A flood and its neighbours](floods.md)
 - [Crowded threads](crowded-threads.md)
+- [A busy host](busy-host.md)
+- [Crowds, floods and the price of sharing a session](crowds.md)
 - [One window for each path](window.md)
 - [The memory of requests on the mount](request-memory.md)
 - [The memory of exports](export-memory.md)
@@ -139,6 +156,9 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Keeping the benchmark fair](benchmark.md)
 - [Where the number goes](the-number.md)
 - [What snapshots cost, on a quiet machine](cost-of-snapshots.md)
+- [Speed with the default settings, on a quiet machine](speed-with-defaults.md)
+- [Every round behind the manual's figures](figures-of-one-commit.md)
+- [The figures of earlier releases](older-figures.md), with [every row of 0.1](older-figures/table.md) and [a last look at it](older-figures/last-look.md)
 - [The simulated SAN: threads, locks and files](san-threads-and-files.md)
 - [Making `--latency 200us` add 200 us](san-latency.md)
 - [Two faults of the emulator that looked like ours](test-guests.md)
@@ -154,6 +174,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## What the checks found
 
+The reviewers and testers that the journal mentions were models.
+
 - [The bugs since c8361e0, a file each](bugs/README.md)
 - [Every earlier bug, and the layer that found it](reviews/bugs.md)
 - [What the simulation found, and what it hid](reviews/simulation.md)
@@ -165,41 +187,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A review of the history checker, and runs with it](reviews/reviews-of-the-histories.md)
 - [A review of the array's side, and of the fault tests that it changed](reviews/reviews-of-the-array.md)
 - [The fault tests that changed with the two deadlines, the keeper and resuming](reviews/reviews-of-changed-tests.md)
-- [The tests that changed with stale reads, QEMU's seek, `atsfs cp` and replayed requests](reviews/changed-tests-guests.md)
-- [The tests that changed with unmount, replay, the red seeds and the run directory](reviews/changed-tests-space.md)
-- [The tests that changed with a journal's end, the keeper's witness and destroyed leases](reviews/changed-tests-replay.md)
-- [The tests that changed with the kernel's sizes and callers' rights](reviews/changed-tests-sizes.md)
-- [The tests that changed with iSCSI names, kernel paths, `qualify`, `format` and the repair](reviews/changed-tests-names.md)
-- [The tests that changed with files' times, a guest's write cache and exports of replaced images](reviews/changed-tests-times.md)
-- [The tests that changed with torn small writes](reviews/changed-tests-torn.md)
-- [The tests that changed with what tenants can do to each other](reviews/changed-tests-tenants.md)
-- [The tests that changed with portals, borrowed keys, late notices and groups](reviews/changed-tests-portals.md)
-- [The tests that changed with files' ends, the stopped clock and racing names](reviews/changed-tests-answers.md)
-- [The tests that changed with logins, digests, slow zeroing and names across a reboot](reviews/changed-tests-logins.md)
-- [The tests that changed with what a caller is, names and stale guests](reviews/changed-tests-stale.md)
-- [The tests that changed with writing through](reviews/changed-tests-through.md)
-- [The tests that changed with dead mounts, late keepers and two operators at once](reviews/changed-tests-operators.md)
-- [The tests that changed with peers' reads, waiting writes and resizes](reviews/changed-tests-readers.md)
-- [The tests that changed with the fixes of fixes](reviews/changed-tests-second-round.md)
-- [The tests that changed with moved addresses, clones and the recovery of kernel paths](reviews/changed-tests-kernel-recovery.md)
-- [The tests that changed last](reviews/changed-tests-last.md)
-- [The tests that changed with appends and QEMU's other bytes](reviews/changed-tests-appends-and-locks.md)
-- [The tests that changed for a noisy machine, and with the operator's tools](reviews/changed-tests-noise-and-tools.md)
-- [The tests that changed with mixed versions, `format` and a restart after a grow](reviews/changed-tests-versions-and-format.md)
-- [The tests that changed with forced-off guests, early targets and sweeps](reviews/changed-tests-sockets-and-sweeps.md)
-- [The tests that changed with durable claims, recorded releases and the kept slot](reviews/changed-tests-claims-and-releases.md)
-- [The tests that changed as two fixes were undone](reviews/changed-tests-undone-fixes.md)
-- [The tests that changed with sources and snapshots that take no locks](reviews/changed-tests-lockless.md)
-- [The tests that changed with the note of the settings and mended journal pages](reviews/changed-tests-settings-and-pages.md)
-- [The tests that changed with the witness's key, refused appends and set times](reviews/changed-tests-witness-and-appends.md)
-- [The tests that changed with second migrations and left-over QEMUs](reviews/changed-tests-second-migrations.md)
-- [The tests that changed with what a repair leaves behind](reviews/changed-tests-repair.md)
-- [The tests that changed with requests that a restart cuts, and with the guide's hosts](reviews/changed-tests-replayed-again.md)
-- [The tests and documents that changed with early targets and the operator's tools](reviews/changed-tests-arrivals-and-tools.md)
-- [The tests that changed with a lost cache and sixteen paths](reviews/changed-tests-last-mends.md)
-- [The tests that changed with left-over QEMUs again, and with a journal's start](reviews/changed-tests-left-overs-again.md)
-- [The tests that changed with a hang and with a history's false alarm](reviews/changed-tests-hangs-and-histories.md)
-- [Changed tests: repeated resets and wiped rings](reviews/changed-tests-resets.md)
+- [Verdicts on the fault tests that changed later](reviews/changed-tests.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)
 - [The third independent check](reviews/third-check.md)
@@ -207,10 +195,16 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The independent check with workers](reviews/check-with-workers.md)
 - [The promises, checked in January 2027](reviews/promise-check-2027-01.md)
 - [The scripts that showed the bugs of c8361e0, run again](reviews/scripts-of-c8361e0.md)
-- [The tests that changed since c9a541fd](reviews/changed-tests-since-c9a541fd.md)
 - [The changed histories, and the campaign of migrations](reviews/changed-histories-and-campaign.md)
 - [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md)
 - [The promises, checked with tickets](reviews/promise-check-with-tickets.md)
 - [The promises, checked with snapshots and mending](reviews/promise-check-with-snapshots.md)
-- [The tests that changed with snapshots, mending and status pages](reviews/changed-tests-snapshots-and-mending.md)
+- [The promises, checked with clones, early answers and suspensions](reviews/promise-check-with-clones.md)
+- [What atsfs promises: the list that the checks judge by](reviews/promises.md)
+- [The promises, checked with backups, quotas and 120 hosts](reviews/promise-check-final.md)
 - [A first week with snapshots](reviews/first-week-with-snapshots.md)
+- [Attacks on the early answer, suspension, visits and the vouched fsync](reviews/attacks-on-four-mechanisms.md)
+- [Trying to break clones, reading ahead and the new tickets](reviews/breaking-clones.md)
+- [Trying to break convoys, writes to clones, and the TPM's return](reviews/breaking-convoys.md)
+- [A reading of the shorter manual](reviews/the-shorter-manual.md)
+- [New seeds of every kind, with clones and mending](reviews/seeds-with-clones-and-mending.md)

@@ -100,3 +100,15 @@ That is the price. It falls on shells, which do not repeat a call after `EINTR`,
 `syncfs` reaches only virtiofs, so files that were closed must already be durable. They were: close()
 checkpoints, and the checkpoint flushes even after a plain overwrite. A test with a power cut now holds
 that. The same test lost a `copy_file_range` and a punched hole under `O_DSYNC`, whose requests carry no flags.
+
+## What a program sees, in full
+
+**A descriptor that was open while another host changed the file's size** cannot tell us whether a write is an append.
+So a write or an `ftruncate` through it may do nothing and fail with `EINTR`: never a write at the true end, or below
+every size that the file has had since. The same call works when it is repeated, on a very busy mount perhaps several times. Most programs repeat it, but not a shell's `>>`. If
+the file has shrunk, or the mount has had a thousand requests out for 10 s, the error is `EBUSY`. Both end when you open the file again (a file export, once nobody has it open for
+writing), `EBUSY` ends when you get a lock
+(other than QEMU's), and `EINTR` ends at an `lseek` to the end.
+A guest gets neither: QEMU's writes of whole sectors are trusted, if we know it by its executable and it has sought the true end,
+and its others get only `EINTR`, at which it repeats them. A write of over 1 MiB is judged piece by piece, so its first
+pieces may be made: the call then returns a short count, but an asynchronous one returns only the error.

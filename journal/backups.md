@@ -64,6 +64,27 @@ The list of changes reads every wide leaf. So its time follows the area that was
 A guest on the same host had a p99 of 19 ms beside a full send, and 7 ms without. That misses the aim of 1.5 times. A reader counts as another image, and so may have 2 MiB in
 flight. Smaller reads, and fewer, while a guest is active, have not been tried.
 
+### Why a neighbour waits
+
+A snapshot is read on the core's session, as are all quiet guests on files, and nothing overtakes a MiB there. Guests on sockets have other sessions, and their median did not move.
+These are single runs on a busy machine at 200 us, where a calm guest on the mount had a median of 0.29 ms.
+
+| | The guest's median, ms | The send, MiB/s |
+|---|---:|---:|
+| As it is | 2.01 | 887 |
+| [Four reads of 128 KiB at a time](patches/short-reads-of-snapshots.patch) | 1.01 | 531 |
+| [On a worker's session](patches/snapshots-on-a-workers-session.patch) | 0.49 | 732 |
+| Both | 0.50 | 443 |
+
+The second patch was then timed twice, in three alternating rounds each.
+
+| | The guest's p99 without it, ms | With it | The send without it, MiB/s | With it |
+|---|---|---|---|---|
+| [Beside other chores](pools-and-listings.md#a-listing-of-sizes), whose busiest time probably met the patch's turn | 2.43, 2.29, 2.96 | 1.96, 2.08, 2.43 | 1,391, 1,363, 1,213 | 1,086, 993, 968 |
+| On a shared machine | 2.52, 4.46, 3.82 | 1.25, 2.21, 1.79 | 1,589, 1,143, 1,204 | 1,684, 1,171, 1,427 |
+
+The two disagree on its cost, and it moves the wait to the guests of that worker's session, which was not timed. So it stays a patch, and D60 stays.
+
 ## A real guest
 
 `tests/guests/backup_campaign.py` made 50 backups of an ext4 guest on each of the three front ends. In all there were 136 migrations, 133 kills of a daemon

@@ -51,3 +51,25 @@ admits a fenced incarnation's writes that are still on their way on a dead one (
 every path, and it cannot read the volume until then. To wait on every array would keep hosts from rejoining whenever a controller is down. Hence an option, which the first mount demands.
 
 Seeds from 200,000,000 have paths that come and go, from 300,000,000 shared registrations, and from 400,000,000 refused sessions.
+
+## Who may use an initiator name
+
+Where `NAME:observer` is admitted, no session borrows `NAME`.
+
+On some arrays a key admits every session of its name, or its name and ISID on every portal. So **one program of a
+machine at a time uses a given name on a LUN,** under a lock in `/run/atsfs/names` that only root can take. Containers
+must share that folder, and `/var/lib/atsfs/names`.
+
+- A command that finds `NAME:observer` in use waits for 10 s and is then refused. `status`, `check`, `hosts`, `ls`,
+  `events` and `inspect` read through this machine's daemon instead, if there is one. That is slower, and fails while the
+  daemon is fenced.
+- Where only `NAME` is admitted, those commands always read through the daemon while it runs, and the others are refused.
+  Give `evict`, `grow` and `upgrade` the mount point, and run `qualify --record-in` on a machine that has no mount.
+- A name that may have a write on its way keeps its portal and its ISID, whatever the order of the URLs and whichever
+  program comes next. A daemon that wants it for another portal first logs in at the old one, which frees it. If that
+  does not answer within some seconds, the new portal takes the next unused `NAME:pathN`, and the log says so. An unmount frees
+  the names of the paths that are up. All this is kept in `/var/lib/atsfs/names`, which must be writable, and outlast a reboot.
+- An address that has passed to another portal group counts as another portal from the host's next start or rejoin. Its
+  old names stay bound until it returns, or that folder's file is removed. A default name changes likewise.
+  So each time, the array must admit a further `NAME:pathN` for every session at that address, or the host does not mount.
+- A command reads through the daemon only by URLs that the daemon has, since a copy of the LUN may have its serial number.

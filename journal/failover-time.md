@@ -131,5 +131,5 @@ Two suspects were innocent. A stored descriptor costs no round trip, and the kee
 is written only for an image's first guest, so not in a failover.
 
 On a quiet machine, in turns, the 1,000 images were then writable **2.23 and 2.36 s** after the grace, and with 6fe1109 after 1.85, 1.97 and 2.01 s.
-Our time ran out before the third round. We did not measure the middle column there, nor an array of 1 ms, which had no margin before.
+The third round was not run. We did not measure the middle column there, nor an array of 1 ms, which had no margin before.
 With a load of over 100 on 32 cores, one round still took 3.9 s.

@@ -47,3 +47,12 @@ We chose 3. It adds one bit to a map entry and no new kind of object, and it nee
 - We thought that this limit was the whole cure. With it, a program that opened, trimmed and closed
   a file every 50 ms still starved a peer, since the tidier gave way to every release. It must give
   way to a migration's, so it does three times in a row, and then holds a release for one batch.
+
+## Finer rules
+
+- A write to a discarded entry zeroes its block, and revives it in place.
+- A block that is discarded in pieces is noted in memory. When the last piece has gone it is read, and discarded if it is all zeros.
+  That needs the file to stay open on one daemon, with at most 1,024 of its blocks half done.
+- The tidier waits for a pause in a file's trims, for one heartbeat at most. It gives way to a release. After three turns in a row
+  have been cut short, the next release waits for one batch of frees.
+- A lease is never kept just to tidy. It is released with `tidy_due`, and taken again for short turns marked `background`.

@@ -67,5 +67,5 @@ My one bug was an order: the stored descriptors that nobody had claimed were dro
 ## What still disconnects QEMU
 
 An orderly stop, the death of both processes, a keeper that has given up, or a state of another version. A front end without an inflight
-area is disconnected too. QEMU's two faults remain for those, and [docs/guests.md](../docs/guests.md#the-fast-path) says so.
+area is disconnected too. QEMU's two faults remain for those, and [docs/guests.md](../docs/guests.md#socket-exports) says so.
 A connection that is accepted and not yet stored is hung up as well, but a QEMU that is starting tries again.

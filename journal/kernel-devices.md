@@ -66,3 +66,13 @@ reply is handled first; so can a busy array.
   its key until they are back. It only waits, so that was left.
 - That it then never finds out. A conflict may be heard before the reset's notice has closed the path. It is then the next incarnation
   that waits, for the old one's locks. The test knew only the first order, and now forces this one too.
+
+## Commands beside a daemon
+
+Neither a mount nor a command that writes replaces the key of a mounted host of another name, since the array then takes
+two machines for one. A command goes by `host` in the settings, or the machine's name. If this machine had mounted under another, give that as `--this-host`.
+
+| Command, on a device | While this machine has it mounted | Otherwise |
+|---|---|---|
+| `status`, `check`, `hosts`, `ls`, `events`, `inspect` | Reads under the daemon's key, and cannot register or write. Fails if the daemon is fenced. | Takes the locks and a key of its own, and a mount is refused until it ends. If the paths have a dead daemon's key, it reads under that instead, and fails if a takeover removes it meanwhile. |
+| `format`, `qualify`, `check --repair`, `grow`, `evict`, a second `mount` | Refused. Give `grow` and `evict` the mount point. | Takes the locks. A key of its own replaces a dead daemon's, whose takeover then costs a reset. |

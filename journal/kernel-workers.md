@@ -2,7 +2,7 @@
 
 **Result.** Every worker sends on all of the host's own paths, from its own thread: through a ring of its own where the `bsg` driver takes
 `io_uring_cmd` (Linux 7.1), and through one thread that waits in SG_IO elsewhere. No session or key is added. This holds. On a quiet machine rings make 1.3 of the map's rate at 4 KiB,
-but only 0.5 to 0.7 at 1 MiB, and threads 0.6 to 0.7: see [the figures](../docs/performance.md#against-a-thick-lun). [Those below](#figures) are older.
+but only 0.5 to 0.7 at 1 MiB, and threads 0.6 to 0.7: see [the figures](older-figures.md#against-a-thick-lun). [Those below](#figures) are older.
 
 ## The problem
 

@@ -62,3 +62,20 @@ own while there is room, since an operator who gives one may want a view that do
 ## Wrong guesses
 
 - A spare path that has just been woken is not yet named in the slot, and the reset board refused it. With four paths a failed controller then cost three or four resets. The board needs no named path, since a late write to it does no harm.
+
+## Finding the limit
+
+The assumed 182 left 48 hosts three sessions each on any array, which [cost a storm](taking-over-together.md#on-real-processes) a fifth of its p99. Hosts now keep all
+their sessions until a mounted one is refused a key. It puts the count in its slot, all copy it, and the equal shares are of that.
+
+The trap is a LUN that fills exactly, so that the first to be refused is a joiner, which can tell nobody.
+
+| Option | Verdict |
+|---|---|
+| Count the keys at format time | Hundreds of sessions at each format, and nothing for older volumes. |
+| A further session that only tries for a place | It needs a further name, which an array with a list does not admit. |
+| **The first host keeps to the assumed share, and takes the rest for 3 s whenever the others have more keys than ever** | Chosen. Either it is refused, or it leaves a place free. One host pays what all paid, and no key changes at rest. |
+
+With 48 hosts that is 191 keys where it was 144. The others take their sessions 0.1 s apart, so that 120 hosts on 256 keys do not all try.
+A refusal below 64 keys is not believed, since it would bind the fleet for as long as any host is mounted. A fleet whose first host has
+no session to spare has no such guard, and needs `max-keys`. [Suspension](suspension.md#the-power-cut) has since cured the power cut.

@@ -49,4 +49,22 @@ It costs the source of a qcow2 migration one write of the record with `-drive` a
 | A filter of names in the slot's next life | It has no room for ports, nor for an older version's host name, so it could only refuse for ever. |
 | **Copy the slot to a table** | Chosen. The first MiB has 256 sectors that no shape uses, and a joiner judges them as it does the slots. |
 
-The 257th copy replaces an earlier one. Nothing is written before `atsfs upgrade`, so until then the issue stays.
+The 257th copy replaces an earlier one. Nothing is written before `atsfs upgrade`, so until then the issue stayed.
+
+### Before the upgrade
+
+| Option | Outcome |
+|---|---|
+| Write the table at once, since no older version reads it | It breaks the one rule of format changes. |
+| Whoever reuses the slot first ends that host's sessions | It does not know that host's initiator name, and a reset of the LUN ends nothing that is still in a TCP connection. |
+| The spare refuses when a slot may have been reused | Nothing would ever lift that refusal. |
+| **Reuse no such slot until the upgrade** | Chosen. `upgrade` switches the features on from a rescue slot, and a repair needs no slot. |
+| **The spare also reads the takeovers' events** | Chosen too, since an older daemon still reuses such a slot. |
+
+The table had a gap of its own: it took no copy of a host that knew the feature and was fenced before it went on. One that was restarted from an older version still has the old ISIDs.
+
+A slot has four events. So a name is still lost if a daemon of c9a541fd has reused its slot and four more lives have ended there. Nothing on the LUN then tells a later version of it.
+
+So is the list of portals of a host that died before the upgrade, and a spare that lacks one of them is not refused. We first called both incurable, and a second reader refuted that.
+The spare can see that a record is missing: a recovered slot with no ports, or more lives than events. It could refuse then. That would stop innocent machines with given names too,
+so it needs a way for an operator to vouch. [unrecorded-hosts.md](unrecorded-hosts.md) has what was built.

@@ -141,3 +141,39 @@ again before a refusal, but not that of a host in line, and not for a waiter's f
 - A shared lock of just one of the bytes 100, 102 to 104, 200 and 202 to 204, if it is a guest's, is seen by other hosts only if its descriptor [has a lease](#the-bytes-that-take-no-lease).
 - A lock on a directory can be neither seen nor refused: FUSE's directories have no lock operations, so the kernel grants it by itself.
 - Two hosts that hold different ranges cannot write at the same time (P4). The second waits 2 s, and gets `EBUSY`.
+
+## The finer rules
+
+These hold, and are more than a user of [the mount](../docs/filesystem.md#locks) needs.
+
+- Each lock call gives up the lease that the descriptor's changes took, and a descriptor that has asked for a lock never counts as old.
+- **An unlock that the array refuses** fails with `EIO`. The lock is gone on this host, and for the others as soon as
+  the array allows.
+- **A call that waits** looks again within 50 ms, and hosts are served in turn. All waiters of a host share
+  500 looks a second. Deadlocks are not detected.
+- `close()` does not wait for the end of an open-file-description lock or a `flock`, so unlock first if
+  another host will try at once. `LOCK_NB` allows for this, and takes a quarter of a second to fail.
+- **Limits give `ENOLCK`.** A file has room for 17 different ranges among 3 hosts, 6 among 48, and 3 among 64, which is
+  the most. Neighbouring ranges of one host count as one, and so do equal ranges of many hosts. If there is no room to
+  unlock the middle of a range, other hosts see it as locked until there is. On each host, a user other than root has at
+  most 1,024 locks and calls. Of QEMU's locks it has 32,768, and like root 4,096 on one file. It can have one file open
+  2,048 times and all 16,384 times, and then `open` gives `EAGAIN`. Its calls on a file with many locks take turns.
+  Its guests can have 16,384 disks in all, counting those that they have lost or passed on.
+
+QEMU's locks are different, because they are taken in a migration's downtime. They are the shared
+locks of exactly one of the bytes 100 to 104 and 200 to 204. `F_GETLK` of just such a byte stays on its own host.
+Two of them take a lease, which other hosts see as a shared lock of bytes 100 to 204:
+
+| Byte | Lease |
+|---|---|
+| 101 | The writer lease, even through a read-only descriptor |
+| 201, without 101 | A reader lease. Many hosts can hold one, and no host can write |
+
+A descriptor that was opened under one writer and has locked byte 100, as a migration's target has, is refused byte 101
+once a later writer has changed the file. A lock that cannot get its lease fails with `EAGAIN`. On a fenced descriptor these calls
+fail with `EIO` too, but a guest may still test and unlock, and lock other bytes beside 101: QEMU aborts if it cannot. A wider lock that covers
+these bytes takes no lease, but an exclusive one and a QEMU on another host exclude each other, as on one host. The
+other eight take no lease, so they can only be shared: an exclusive lock of just one fails with `ENOLCK`. Other hosts
+see a shared one as they see any lock, and the limits above hold for it. A guest's lease stands for its locks. If it has no lease, they
+are seen once QEMU has tested for others' locks, or else within a second. If the program may be QEMU, by its name, by byte 100 or by a lease, a fence
+does not cost it its resume. That takes these locks again, and is refused while another host stands in the way.

@@ -61,3 +61,14 @@ at load 70. So it was not made parallel. A lost region costs its mender about th
 - One bad copy of a map page stays bad until the page is next written. `check` warns of it.
 - An unwritable sector is not remapped. Real arrays do that themselves.
 - A mended directory always counts as overflowed, so its listing reads the shared table.
+
+## Damage that a takeover meets
+
+Here birch is taking ash over, as in [the worked example](../docs/takeover.md).
+
+**A record that the journal names seems damaged.** birch proves it by a CAW of those bytes over themselves, which no misread can fool. A destroyed region
+needs no records: nobody takes it, and it is [rebuilt](../docs/repair.md#mending) from the maps. A map page that is destroyed in both copies fails only its own file. For a destroyed lease, nothing is to be done if the file's last record is a release. If it is not, a root page that lacks a record shows that ash still held the file, and birch
+applies them all. Otherwise the map must lack nothing. In any other case birch yields, and the takeover is tried again every few heartbeats. The page that ends the journal is read three times.
+
+**One copy of the page that ends the journal cannot be read.** If the other holds an older page, that page was never acknowledged, and the first replay goes on. Zeros show nothing.
+A later one waits for the array or a repair, since the first may have applied half of that page.

@@ -47,3 +47,19 @@ for its header. Each takes one round trip, so only a cache in the kernel would r
 
 A `stat` of an image that another host is writing reads that host's slot and journal, in five more round trips. coreutils 9.5 lists every
 file's attributes, so it should walk each path twice; it was not run.
+
+## A second attempt
+
+Two of the things that were not built turned out to be possible.
+
+| Step | What it gains by itself |
+|---|---|
+| An open uses the round of the kernel's check of its rights, unless a load or a lease of that file has begun on this host since. It is then as if the load had drawn its ticket with that round. The caps are read meanwhile, and only the first change waits for them. | Open: 5 become 4. A write that follows at once gains nothing. |
+| The kernel's check of a new file's rights is answered from the create, since that call has not returned. | Create: 10 become 9. |
+| A create locks the name for its likely file while it claims that file's lease. If it loses that, it unlocks and begins again. One create in 16 has no likely file. | Create: 9 become 8. |
+| [Reading ahead](reading-ahead.md) | libvirt's header: 8 become 5. |
+
+We had miscounted libvirt. The array's audit shows nine calls for each image: `lstat`, the open, two `fstat`, a label, and four reads. They took
+16 round trips, and by these steps now take 12. P3 and P10 demand one for each call, and the kernel makes two requests for each path, so 11 is the floor.
+At 1 ms a refresh of 1,000 images therefore cannot take 10 s.
+On a machine at load 25 to 37 it took 24.6 s before and 20.6 s after, in one run each.

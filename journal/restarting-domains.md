@@ -34,3 +34,13 @@ Peers leave a live host's domains to it, since only it can tell a guest that has
 ## In Python
 
 `atsfs vm` runs the hook, which already knows a domain's disks. In C++ that would be written twice, and nothing here is on a guest's path.
+
+## The states of `atsfs vm list`
+
+| State | Meaning |
+|---|---|
+| running, silent | Its host holds its disk, with a heartbeat or without. |
+| lost | Its host was taken over or has rebooted, and nobody has written its disk since. |
+| starting | A host has claimed it. |
+| failed | A start has failed. That host leaves it to the others, and tries again after 30 s. |
+| stopped | Its disks were released cleanly, so it is not recovered. |

@@ -57,3 +57,9 @@ machine). The locks stay on there.
 **Wrong guesses.** We took 8 MiB for a generous transfer limit, and 29/01 for the proper power-on
 attention. libiscsi's WriteSame16 test writes 32 MiB whatever the limit says, and `iscsi-ls` gives up on
 any attention but 29/00.
+
+## What it can serve
+
+`bench/san/headroom.py` shows what it can serve one host. With `--in-memory`, at 200 us or 1 ms on 32 quiet cores, 16 sessions get
+at least 1.2 million reads or 760,000 writes a second, and 9 GiB/s. Each session is one thread, so 500,000 requests a second
+take about eight of them, and 5 GiB/s of reads take four or five.

@@ -59,3 +59,19 @@ the resets back, until `atsfs qualify --record-in` has been run on an empty LUN.
 
 It samples. An array that drains in every round, and not under some other load, is trusted wrongly; so is one
 that changes under the same revision. docs/array-freedoms.md lists that as an assumption.
+
+## How `qualify` and `format` share a LUN
+
+These rules hold, and are more than [an operator](../docs/storage.md#qualifying-a-lun) needs.
+
+- If the array is away by then, it says so and waits: without limit if it has data to put back, and otherwise for two minutes.
+  If the array refuses the old content, it names the sectors.
+- Meanwhile the sector before them holds a tag, which keeps a second run out. With `--force`, that one watches for 10 s,
+  and if nothing stirs it tests in the 32 MiB below. A run that was only stalled then puts its own back, and stops with an error.
+  It may disturb the second, which therefore gives an error in place of "not fit": run it again.
+- If somebody else registers a key or formats the LUN meanwhile, it stops with an error, as `format` does.
+
+`atsfs format` runs the same checks, shorter and without the count of keys. `--skip-qualify` leaves them out.
+They cannot run on a LUN that has a volume or its keys. `format --force` then goes on, and says so, only if that volume is intact and
+needed as much of the array: not if it is a copy with no reservation, or had timed fencing where the new one has not. Otherwise
+qualify an empty LUN of the same array, and give `--skip-qualify`.

@@ -127,7 +127,7 @@ a wide `discard` is of one entry; `drop` leaves discarded blocks to the tidier, 
 
 ## Not built
 
-- **Clones:** a root with an origin gives `Code::unsupported` (`Epochs::load`). To lift that, teach the origin to `read_scattered`, `locate_in_versions`, `may_have_data`, `has_data`, `seek`, `skip_holes` and every bound by `mapped_end`. A daemon refuses to delete a file that has a named snapshot, and deleting one discards its closing ones. `check` and the repair know nothing of origins. clone.pml and early_answer.pml are not in spec/.
+- **Clones:** a root with an origin gives `Code::unsupported` (`Epochs::load`). To lift that, teach the origin to `read_scattered`, `locate_in_versions`, `may_have_data`, `has_data`, `seek`, `skip_holes` and every bound by `mapped_end`. A daemon refuses to delete a file that has a named snapshot, and deleting one discards its closing ones. `check` and the repair know nothing of origins.
 - **Speed:** a worker declines a first write that spans two MiB. Replay loads wide leaves one run at a time. TSan has not seen versions.
 - On a full volume, a truncate under a snapshot succeeds, and then every change of that file gets ENOSPC until a block is free.
 - A restart that gives an untouched file with versions straight back leaves it `unclean`, so a reservation beyond its end is freed, as after a takeover (journal/bugs/a-restart-scrubbed-versions-before-its-journal.md).

@@ -66,3 +66,19 @@ The costs are now that run's. Two tests failed:
 Its hosts now also run `atsfs vm watch` and publish pages of status. Beside the other tests and a second copy of itself it took 1,636 s, where it is allowed 1,500,
 on a machine on which the simulation took 1.4 times its recorded time. So it now runs alone, which makes a whole run some twenty minutes longer, and the package
 compiles the hook's modules. Neither gain has been measured. Its three runs of `atsfs check` through an emulated daemon take about 100 s each, and are the next thing to shorten.
+
+## The schedule
+
+`tools/runner/` cuts each file into *jobs* of about 30 s, each a process of its own. Tests that share a fixture of their module stay in one job.
+All jobs wait in one queue, the longest first. A job starts when the cores and the memory that `tests/costs.tsv` records for it are free.
+A test with no record is taken to be like the other cases of its function, or else like the rest of its file.
+
+| Work | Runs on | Books |
+|---|---|---|
+| Daemons and guests | the *common* cores | 1.5 times the cores that it uses on average, and at least 0.75 |
+| Emulated hosts, whose command begins with `on_emulator_cores()` | the *reserved* cores | the same, and at least 1.5 |
+| Unit tests, and tests marked `compute` | the reserved cores, and the common ones once no daemons wait for those | the cores that it uses |
+| Tests marked `alone` | all cores, after all other tests | the whole machine |
+
+The cores are divided in proportion to the work. At least twelve are common, because a daemon with fewer would start fewer workers.
+A machine with fewer than 16 cores has only common ones.

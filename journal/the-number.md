@@ -2,7 +2,7 @@
 
 **Result.** The storm's slow rounds were the simulated array's and the hypervisor's, and each round now says so. What is ours is cold code, about
 0.09 ms of a write, which is not cured, and on a busy host a session that the core shared with a worker. By default the core now keeps one to itself. This holds. The figures are in
-[docs/performance.md](../docs/performance.md#the-number-under-every-condition).
+[the older figures](older-figures.md#the-number-under-every-condition).
 
 ## Whose round it was
 

@@ -65,3 +65,22 @@ An older host knows nothing of pairs, but refuses a target after a later tenure 
 | 2 | 3 | yes | yes | both | 12,701,537 |
 | 3 | 3 | no | no | both | 6,956,117 |
 | 3 | 3 | yes | no | on | 7,127,296 |
+
+## The rules in full
+
+A *hold* is one guest's right to write one image. It begins at a lock, the start of a ring or a first write, and ends at the
+unlock, the stop of the rings or the close.
+
+1. Every hold has a new *ticket* of 63 random bits, which its claim writes into the lease. A restart and a resume keep it.
+2. A hold that ends in order enters its ticket in the lease's list of four good ones. A takeover enters nothing.
+3. A change of content voids the list. Growing the file and reserving space do not. Nor do guests that share a disk void each other's tickets.
+4. A guest that has had a hold, here or elsewhere, needs a good ticket for the next. The latest hold's ticket also counts, if
+   the guest's host has seen a holder of the image alive since the LUN last went back in time. A guest that boots needs none.
+5. A holder with no locks lets go only for its own ticket.
+6. Such a holder may have been saved unseen. So another's change on its host voids its ticket for all but the QEMUs that are there.
+7. A guest that boots with no hold reads nothing beside a writer, and is refused once anybody has written since its first read.
+
+`src/lease/ticket_rule.cc` has the table, and `src/image/tickets.h` what a front end calls. A guest is judged before its claim, so a
+refusal changes nothing. A migration writes the lease twice, as any release and claim do.
+
+Until the feature `tickets` is on, the lease's tenure and its count of handoffs stand in for a ticket.

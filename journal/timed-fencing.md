@@ -88,3 +88,19 @@ first only wrote it down. Now the simulation looks into the buffer of every fail
 same scenario red. A timed volume reads into memory of its own and copies after the heartbeat. That costs one
 copy of each read, which we have not timed; volumes with reservations pay nothing. Wiping the buffer after the
 failure would have been free, but the guest could have looked before.
+
+## What a format waits for
+
+`format --force` destroys a volume, unless a host that has it mounted beats within its grace;
+it looks for those even if the superblock is gone. Stalled hosts, and any that mount meanwhile, are
+fenced. Over a volume with timed fencing that takes its grace and its `--max-io-delay`. If such a
+volume has lost both superblocks, 15 s and the new delay stand in for those. A LUN that looks blank may be
+such a volume, so a format for timed fencing always waits, unless you vouch for the LUN with `--new-lun`.
+Over a volume or a reservation it waits for the new delay even so, and releases the reservation only then.
+
+Without `--force`, `format` also refuses a volume whose start has been wiped, which a repair can mend.
+It reads a sector of each 192 KiB in the first 140 GiB for that, except where a thin array says that it has no space, and so can take minutes.
+And it refuses while another format or a `qualify` is at work, or if one was cut off. `--force` takes the place of such a
+format, which then writes no more; for timed fencing it first waits for 15 s and the longer of their delays.
+The LUN cannot be tested while it has that format's mark, so give `--skip-qualify` too.
+A `qualify` whose place it takes writes no more either. For timed fencing it waits for 15 s and the new delay, even with `--new-lun`; otherwise it resets the LUN.

@@ -5,6 +5,8 @@ What they say of Linux is from the entries that they link to. "Host" means an un
 
 ## A failed asynchronous write of over 1 MiB leaves zeros and its later pieces
 
+**This proof [has fallen](bugs/failed-piece-leaves-zeros.md), and the fault is cured.**
+
 The kernel sends it as several requests, with nothing to show that they are [one call](bugs/failed-piece-leaves-zeros.md). So the daemon sees a write that fails, and then one that begins where that would have ended.
 Two calls of a guest, the second after the array has room again, send the same. There the second must succeed (P7), and here it must fail. No limit of time parts them, since the kernel may hold a piece back for any time.
 Nor is there any way to hide the piece until the call has ended, of which we never hear. **It assumes** P7: an array with room again refuses nothing.
@@ -42,3 +44,9 @@ once those copies are gone. A third copy moves the limit and does not remove it.
 
 Nor can a takeover know whether a ruined last page was answered: [a write that is cut off leaves the same](bugs/journals-last-page.md). So it [warns](filled-journals.md), and goes on.
 **That assumes** that a first write takes one round trip; a mark in the slot after each would tell the two apart, but bring nothing back. Test: `LastJournalPage.IsStillLostIfBothCopiesAreDestroyed`.
+
+## A name was lent under an older version
+
+An older daemon runs on machine A and stops. In one history, B ran beside it under a name of its own, and was taken over. In another, B got A's initiator name afterwards and was taken over, with a clock that is behind.
+Or B also had A's host name, and so looks like one of A's boots. Before the upgrade no slot has an initiator name, and the older daemon noted neither its boot nor its peers. So the LUN and A's disk hold the same in each history.
+Our first mount on A must succeed in the first, and be refused in the others. **It assumes** that a rolling upgrade needs no operator's word. [Every later mount has notes](unrecorded-hosts.md#what-a-review-changed), if the local disk keeps them.

@@ -77,6 +77,6 @@ The simulated array has two new faults: `drop_cache()`, which tells nobody, and 
 | the flush after a zeroing, which the device now sends | `zeroing_is_flushed` |
 | nothing: the code stays, but no run breaks a promise without it | `flush_between_page_copies`, `flush_after_page_copies`, `failed_zeroing_is_flushed`, `reply_needs_the_same_loan`, `joiner_spares_a_peers_journal` |
 
-`heartbeat_waits_for_no_flush`, `release_flushes_every_write` and `resume_checks_losses` went too, and came back after [the review](reviews/changed-tests-through.md), each with a new scenario.
+`heartbeat_waits_for_no_flush`, `release_flushes_every_write` and `resume_checks_losses` went too, and came back after [the review](reviews/changed-tests.md#the-tests-that-changed-with-writing-through), each with a new scenario.
 Three have new names: `change_without_fua_is_flushed`, `worker_writes_need_fua` and `takeover_breaks_the_lineage`. Several others needed a new run, and their old scenarios stay.
 The rare paths `inherited_writes_sent`, `no_room_to_save_a_write`, `unflushed_log_full` and `unflushed_writes_resent` are gone, and `command_straddled_disturbance` is `flush_straddled_disturbance`.

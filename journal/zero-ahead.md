@@ -62,6 +62,17 @@ them itself. That disk's 10,240 writes took 3.4 s, and with no reserve at all th
 refill the reserve afterwards. Starved hosts put several records in one journal page, so expect 3.1 on a quiet machine: the data, two pages, and
 0.1 for the rest. That is still 4.1 in all.
 
+## A thin reserve
+
+37 regions among 200,000 lie 5,400 apart, and a search gave up after 2,048. Each miss put the next look off for longer.
+
+| Trial | Of 8 seeds, those in which a host zeroed 304 of its 320 blocks itself |
+|---|---|
+| Look 16 times as far, once, after a search that has found the reserve | 6. The search at the mount has always missed, since nothing is filled yet. |
+| **Look that far whenever zeroing makes under 4 GiB/s, but for a minute after such a look has missed** | 0 |
+
+A miss reads 16 MiB, and zeroing the region would take a quarter of a second or more. It was not timed on real processes.
+
 ## What remains
 
 - The work is moved, and not saved. On an aged volume the array still serves one WRITE SAME for each first write, later.

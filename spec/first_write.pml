@@ -3,13 +3,16 @@
  * A guest writes it three times, and any write may fail. The collector fills it, checkpoints move the
  * journal's tail, and both the holder and another host read it. In every state the holder may die,
  * with its write landed, lost or torn, and a peer replays its journal.
+ *
+ * This is the plain form: data, then record. early_answer.pml adds a checksum to it.
  */
 #include "guards.h"
 
 #define OLDER 0
 #define STALE 8
 #define TORN 9
-#define OWN 7 /* a record */
+#define OWN 7 /* a record; 1 to 3 are promises, each with the checksum of that value */
+#define WITHDRAW 6
 #define NOTHING 255
 
 /* The disk. The journal is durable from `tail` to `written`. */
@@ -25,6 +28,18 @@ byte answered, frozen = NOTHING;
 bool may_be_torn, ever_torn;
 
 #define IS_RIGHT(value, least, excuse) (value >= least && value <= 3 || value == TORN && excuse)
+
+#ifndef EARLY
+#define EARLY false
+#define MAY_OVERWRITE true
+#define MAY_ANSWER_EARLY false
+#define KEPT(record) false
+#define READS_PROMISES false
+#define READER_SEES(record) false
+#define READS_ON false
+#define MAY_MISREAD false
+#define WITHDRAWS_A_PROMISE false
+#endif
 
 inline append(record) { journal[appended] = record; appended++ }
 inline own() { append(OWN); own_record = appended; owned = true }
@@ -43,7 +58,7 @@ inline send(data) {
 }
 
 active proctype guest() {
-  byte value, needed;
+  byte value, promise, marks_then;
   bool landed, is_first;
   for (value : 1 .. 3) {
     atomic {
@@ -56,6 +71,7 @@ active proctype guest() {
       atomic {
         if
         :: !GUARD(record_follows_the_data) -> own()
+        :: GUARD(record_follows_the_data) && EARLY -> append(value); promise = appended; marks_then = marks
         :: else
         fi
       }
@@ -63,14 +79,15 @@ active proctype guest() {
       atomic {
         if
         :: landed || !GUARD(failed_write_has_no_record) -> own()
+        :: !landed && WITHDRAWS_A_PROMISE -> append(WITHDRAW)
         :: else
         fi;
-        needed = own_record;
+        promise = (MAY_ANSWER_EARLY -> promise : own_record);
         reserved = false
       }
-      written >= needed || !GUARD(answer_follows_the_record)
+      written >= promise || !GUARD(answer_follows_the_record)
     :: else ->
-      atomic { may_be_torn = true; ever_torn = true }
+      atomic { MAY_OVERWRITE; may_be_torn = true; ever_torn = true }
       send(value);
       written >= own_record || !GUARD(overwrite_is_answered_after_the_record)
     fi;
@@ -118,23 +135,32 @@ active proctype checkpointer() {
 }
 
 active proctype reader() {
-  byte least, at, found;
+  byte least, at, found, promise;
   bool is_owned;
   least = answered;
   if
   :: is_owned = owned /* on the holder */
   :: atomic {         /* on another host */
-       for (at : tail .. written - 1) { is_owned = is_owned || journal[at] == OWN }
+       for (at : tail .. written - 1) {
+         is_owned = is_owned || journal[at] == OWN;
+         promise = (READS_PROMISES && journal[at] <= 3 -> journal[at] : 0)
+       }
      }
-     is_owned = is_owned || bit_in_leaf
+     is_owned = is_owned || bit_in_leaf;
+     if
+     :: promise == 0
+     :: atomic { promise != 0 && READER_SEES(promise) -> found = page } /* the very bytes that it compared */
+     :: promise != 0 && !READER_SEES(promise) ->
+        atomic { for (at : at .. written - 1) { is_owned = is_owned || READS_ON && journal[at] == OWN } }
+     fi
   fi;
-  atomic { found = (is_owned -> page : found); assert(IS_RIGHT(found, least, ever_torn)) }
+  atomic { found = (is_owned -> page : found); assert(IS_RIGHT(found, least, ever_torn)); least = 0; at = 0; found = 0; promise = 0 }
 }
 
 /* It changes nothing, and so is tried in every state. What it leaves is a state that the others begin from. */
 active proctype recoverer() {
-  byte left, at;
-  bool is_owned;
+  byte left, seen, at;
+  bool is_owned, is_kept;
   do
   :: atomic {
        if
@@ -142,12 +168,19 @@ active proctype recoverer() {
        :: in_flight != NOTHING -> left = in_flight
        :: in_flight != NOTHING -> left = TORN
        fi;
+       if
+       :: seen = left
+       :: MAY_MISREAD -> seen = TORN
+       fi;
        is_owned = bit_in_leaf;
-       for (at : tail .. written - 1) { is_owned = is_owned || journal[at] == OWN }
-       left = (is_owned -> left : OLDER);
+       for (at : tail .. written - 1) {
+         is_owned = is_owned || journal[at] == OWN;
+         is_kept = journal[at] != WITHDRAW && (is_kept || KEPT(journal[at]))
+       }
+       left = (is_owned || is_kept -> left : OLDER);
        assert(frozen == NOTHING || left == frozen); /* P11 */
        assert(IS_RIGHT(left, answered, may_be_torn)); /* P1 and P6 */
-       left = 0; at = 0; is_owned = false
+       left = 0; seen = 0; at = 0; is_owned = false; is_kept = false
      }
   od
 }

@@ -133,6 +133,21 @@ def stall_and_take_over(lab, image, descriptor):
     show(f"The array refused {refused} writes. {victim.name} got EIO for each, and has rejoined.")
 
 
+def snapshot_and_clone(lab: Lab, image: Image) -> Image:
+    near, holder, far = lab.hosts[:3]
+    snapshot, clone = f"{image.name}@monday", Image("clone.raw", image.files)
+    say(f"8. {near.name} snapshots {image.name} while {holder.name} holds it. {far.name} clones that.")
+    operate(lab.atsfs, "snapshot", "create", near.mount / snapshot)
+    operate(lab.atsfs, "clone", far.mount / snapshot, far.mount / clone.name)
+    clone.saved = dict(image.saved)
+    offsets = list(image.saved)
+    image.save(image.open_on(holder), offsets[0])
+    clone.save(clone.open_on(far), offsets[1])
+    show("Nothing is copied. Each then overwrites a page, which only it sees.")
+    show(operate(lab.atsfs, "ls", near.mount).stdout)
+    return clone
+
+
 def tour(lab, files):
     show(f"{lab.url}\nis mounted on {lab.directory}/h*/mnt")
     images = [Image(f"vm{number}.raw", files) for number in range(HOSTS)]
@@ -140,14 +155,15 @@ def tour(lab, files):
     grow_images(lab, images, descriptors)
     hand_over(lab, images[0])
     stall_and_take_over(lab, images[-1], descriptors[-1])
+    images.append(snapshot_and_clone(lab, images[0]))
 
-    say("8. Every host reads back every synced write.")
+    say("9. Every host reads back every synced write.")
     for host in lab.hosts:
         require(all(image.is_intact_on(host) for image in images), f"intact data on {host.name}")
     show(lab.atsfs("status", lab.hosts[0].mount, check=False).stdout)
     files.close()
 
-    say("9. The hosts unmount, and an independent check accounts for every block.")
+    say("10. The hosts unmount, and an independent check accounts for every block.")
     lab.stop_hosts()
     show(lab.atsfs("check", lab.url).stdout)
 

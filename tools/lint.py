@@ -1,7 +1,7 @@
 """`./dev lint [FILE...]`: checks the style of the files named, or of the whole tree.
 
-All C++ must be formatted. Files that were added after BASELINE must also pass clang-tidy, flake8 or
-shellcheck, and mypy if they are Python and not tests.
+All C++ must be formatted. Files that were added after BASELINE must also pass clang-tidy, flake8,
+perlcritic or shellcheck, and mypy if they are Python and not tests.
 """
 
 import os
@@ -14,7 +14,7 @@ from pathlib import Path
 from processes import ROOT
 
 BASELINE = "c9a541fd"
-LANGUAGE_OF_SUFFIX = {".cc": "c++", ".h": "c++", ".py": "python", ".sh": "shell"}
+LANGUAGE_OF_SUFFIX = {".cc": "c++", ".h": "c++", ".pl": "perl", ".pm": "perl", ".py": "python", ".sh": "shell"}
 LANGUAGE_OF_INTERPRETER = {b"python3": "python", b"bash": "shell", b"sh": "shell"}
 
 Command = list[str | Path]
@@ -43,6 +43,8 @@ def checks_of_new_file(file: Path) -> Iterator[Command]:
             yield [sys.executable, "-m", "flake8", file]
             if file.parts[0] != "tests":
                 yield [sys.executable, "-m", "mypy", file]
+        case "perl":
+            yield ["perlcritic", "--quiet", "--profile", "packaging/proxmox/perlcriticrc", file]
         case "shell":
             yield ["shellcheck", file]
 

@@ -24,6 +24,7 @@ struct ImagePlan {
   std::string holes_of;                      // the first holes of this file, which is the image,
   std::vector<uint32_t> fresh_at;            // or else these
   bool sequential = false;                   // the order in which they are taken
+  bool is_prepared = false;  // it is a clone of one that had this plan, and has had no traffic
 };
 
 // Every call returns Code::damaged for a wrong answer.

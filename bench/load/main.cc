@@ -21,7 +21,8 @@ using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ImagePlan, address, start, id, working_blocks,
                                                 pages_per_working_block, working_page_bytes,
-                                                fresh_blocks, holes_of, fresh_at, sequential)
+                                                fresh_blocks, holes_of, fresh_at, sequential,
+                                                is_prepared)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskPlan, address, threads, queues, queue_depth,
                                                 switch_cache_on, sealed_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StreamPlan, images, rate, burst, max_in_flight,

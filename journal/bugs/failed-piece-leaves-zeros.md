@@ -15,6 +15,10 @@ To refuse only where a failed piece would have ended would spare that, but a res
 `RWF_APPEND` leaves no flag, and stands. The node could remember where a failed piece ends, and fail a write that begins there beyond the end. But nothing shows that two requests are of one call,
 so that would also fail a later, rightful write to that place, such as a guest's after ENOSPC. To fail only those that already wait would be safe, and would narrow this.
 
+**That was wrong, and `RWF_APPEND` is fixed too.** We do hear of the call's end. An asynchronous write that grows a file holds the inode's lock until all its pieces are back, and after a failure
+the kernel sends a truncate through its descriptor. So between a failure and that truncate, a write beyond the end is a piece, unless the failed call was synchronous. `/proc/TID/syscall` shows whether
+the new one is. The mark is kept across restarts. One rightful write is still refused, once and with an error: an asynchronous one that skips what a synchronous one has failed to write. No guest is asked.
+
 **Test.** `test_an_asynchronous_append_that_fails_leaves_no_zeros` fails without the fix. It makes 12 tries, since the `stat` cannot be placed.
 
 **Cost.** None.

@@ -16,4 +16,4 @@ any owes a reset.
 restart, costs a reset for each such path.
 
 **Attacks.** The case that first showed it: the reset ended the old write before it was sent again, 5 times of 5. The
-reset is also left out without the guard `ring_command_holds_a_lock`; see [the verdict](../reviews/changed-tests-portals.md).
+reset is also left out without the guard `ring_command_holds_a_lock`; see [the verdict](../reviews/changed-tests.md#the-tests-that-changed-with-portals-borrowed-keys-late-notices-and-groups).

@@ -15,4 +15,4 @@ What remains: a target whose mount ends before it is listed, since its record do
 **Cost.** Until that QEMU ends, the image's holder cannot migrate either, as beside any stale guest.
 
 **Attacks.** The first cases pass. A guest that had arrived and not written is still resumed and migrated after a fence, running or paused, with locks and without.
-One thing got worse: with no locks, a target that was still waiting when its host was fenced is listed too, and keeps the holder from migrating, although it has no guest's memory. See [the review](../reviews/changed-tests-left-overs-again.md).
+One thing got worse: with no locks, a target that was still waiting when its host was fenced is listed too, and keeps the holder from migrating, although it has no guest's memory. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-left-over-qemus-again-and-with-a-journals-start).

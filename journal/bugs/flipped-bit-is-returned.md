@@ -1,6 +1,6 @@
 # A bit that was flipped on the way was returned as it was
 
-A wrong answer, outside the faults that the brief names. Fixed where the target allows digests. Found by the review of c8361e0.
+A wrong answer, outside the faults that atsfs is meant to survive. Fixed where the target allows digests. Found by the review of c8361e0.
 
 **How it showed.** A relay changed one byte of a read's data, and the guest got it.
 

@@ -15,4 +15,4 @@ It showed again with `--hosts 6 --seed 2 --seconds 45 --fault-gap 2.5 --fill 0.9
 **Cost.** None.
 
 **Attacks.** As first written it forgave every run on a full volume. It now takes `--exports` too, as
-[a review](../reviews/changed-tests-appends-and-locks.md) asked. No run in CI has both.
+[a review](../reviews/changed-tests.md#the-tests-that-changed-with-appends-and-qemus-other-bytes) asked. No run in CI has both.

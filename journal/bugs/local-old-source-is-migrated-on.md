@@ -15,4 +15,4 @@ migration with no locks, and QEMU makes no call that tells a stopped one from on
 
 **Cost.** None. A guest that loses a shared disk in this way now fails at its `cont`, and not at its next request.
 
-**Attacks.** The first case passes, with `-drive` and `-blockdev`. A source whose target on the same host never ran still goes on, writes and migrates, with locks and without. See [the review](../reviews/changed-tests-left-overs-again.md).
+**Attacks.** The first case passes, with `-drive` and `-blockdev`. A source whose target on the same host never ran still goes on, writes and migrates, with locks and without. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-left-over-qemus-again-and-with-a-journals-start).

@@ -1,6 +1,6 @@
 # A damaged sector 0 keeps hosts from mounting
 
-J3 is broken. Open. Found by a tester of the operator's tools, who compared the documents with the programs.
+J3 was broken. [Mending](../mending.md) has since fixed it, and the test below passes. Found by a tester of the operator's tools, who compared the documents with the programs.
 
 **How it showed.** With sector 0 wiped and its copy whole, mounted hosts ran on and could restart. No other could mount,
 and none could rejoin after a takeover.

@@ -14,4 +14,4 @@ No order of those steps avoids that, since a read cannot be part of a reset. The
 **Cost.** None.
 
 **Attacks.** The old referee does call the scenario broken, and all 18 mutations of P9 still break it. The 300 ms cover the resetter's 200 pauses of 1 ms.
-See [the review](../reviews/changed-tests-claims-and-releases.md).
+See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-durable-claims-recorded-releases-and-the-kept-slot).

@@ -26,7 +26,7 @@ resumes rest.
 
 **Attacks.** Writers appended through the mount and a file export, plainly and asynchronously, while the journal was refused again and again and the daemon was killed or restarted. No answered append was
 lost or doubled, no size fell, and no refused one of up to 4 KiB landed. A write into growth that is not yet recorded waits for that record, so it cannot be cut off. But a refused asynchronous append of 2 MiB can
-leave a MiB of zeros and its second half, as it could before; see [the review](../reviews/changed-tests-witness-and-appends.md).
+leave a MiB of zeros and its second half, as it could before; see [the review](../reviews/changed-tests.md#the-tests-that-changed-with-the-witnesss-key-refused-appends-and-set-times).
 
 Under the earlier fix, the append landed once after a kill, a restart and a hold, and not at all after an eviction or a stop. But a tester broke that fix.
 Made again, the append undid a later fsynced write through a file export, in 18 tries of 34. It could not be killed; an `rm` of its file then held up the whole directory on

@@ -19,6 +19,6 @@ and `test_a_wipe_of_both_copies_that_spares_the_first_place` and `test_one_wipe_
 **Cost.** If the slot is destroyed, files are [set aside needlessly](repair-sets-sound-images-aside.md) where the lost pages had been checkpointed,
 where a crash tore both copies of a page in a ring that had wrapped, or where a daemon was restarted.
 
-**Attacks.** The first case passes. After two restarts a life can begin near the end of a used ring and go round. One wipe from the start of the LUN then took its last pages, and the file kept its name. See [the review](../reviews/changed-tests-left-overs-again.md).
+**Attacks.** The first case passes. After two restarts a life can begin near the end of a used ring and go round. One wipe from the start of the LUN then took its last pages, and the file kept its name. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-left-over-qemus-again-and-with-a-journals-start).
 Those cases now pass. A wipe of the slots and of both copies from the middle of a life's pages to the end of the ring still loses its last writes in silence,
-as it did before. That is the known issue of a journal's last pages. See [the review](../reviews/changed-tests-resets.md).
+as it did before. That is the known issue of a journal's last pages. See [the review](../reviews/changed-tests.md#verdicts-on-the-tests-that-changed-with-repeated-resets-and-wiped-rings).

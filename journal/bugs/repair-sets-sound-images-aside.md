@@ -16,4 +16,4 @@ A ring that was never written is zeros, as is a wiped one, and only the slot cou
 
 **Cost.** None.
 
-**Attacks.** After two restarts a life begins in the middle of a used ring, so the first place says nothing of its pages. With the slot and both copies of the rest destroyed, flushed writes read as zeros and the file kept its name. Before this fix it was set aside. See [the review](../reviews/changed-tests-left-overs-again.md).
+**Attacks.** After two restarts a life begins in the middle of a used ring, so the first place says nothing of its pages. With the slot and both copies of the rest destroyed, flushed writes read as zeros and the file kept its name. Before this fix it was set aside. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-left-over-qemus-again-and-with-a-journals-start).

@@ -1,6 +1,6 @@
 # Resets were sent again when nobody needed them
 
-A delay (P9). Fixed for a takeover that has been given up or finished, and **open** while an abort is slow. Found by seeds 534013040 and 1534006393, in a campaign of new seeds,
+A delay (P9). Fixed, in two steps. Found by seeds 534013040 and 1534006393, in a campaign of new seeds,
 and by seed 54 with `--check-in-use`, once a change to `check` had shifted it.
 
 **How it showed.** The referee found a reset that neither a fault on its sender's paths nor a takeover's allowance explains.
@@ -16,4 +16,15 @@ for `test_nor_do_resets_keep_each_other_going_while_an_abort_is_slow`. That is e
 **Cost.** One read of a slot before a reset is repeated.
 
 **Attacks.** The two seeds pass, and seed 54 still fails. The rest was only read, and showed no drain without an answered reset and no new hang.
-Nothing was run on real processes or a kernel path. See [the review](../reviews/changed-tests-resets.md).
+Nothing was run on real processes or a kernel path. See [the review](../reviews/changed-tests.md#verdicts-on-the-tests-that-changed-with-repeated-resets-and-wiped-rings).
+
+## While an abort is slow
+
+Seed 3533728 without workers had an abort of two minutes beside two takeovers. Each reset waited for it. The board's leader was taken for dead after 5 s of
+silence, so each takeover sent a reset of its own at each try: eight in 100 s.
+
+A leader that has heard the notice of its reset, and has no reply yet, now renews its post every 2 s. It stops after 30 s, since the reply may have been
+forgotten. A renewal has the same number, so it proves nothing, and an older version reads it as it should. Three takeovers beside an abort of 20 s
+cost one reset, and three without this (`a_slow_reset_leads_to_no_other`). Both seeds are ordinary tests again. Seed 54 had ceased to fail before the change.
+
+Followers could have waited longer by themselves after any notice. But then a leader that dies in its reset would cost them 30 s in place of 5.

@@ -16,4 +16,4 @@ What remains: a source that went on under its lease may have written, and nothin
 
 **Cost.** `cancelled_for` has one more meaning, which an older daemon takes for no host's. Such a target is listed some seconds after the write, and no longer after the `cont`; and one that a write on its own host has overtaken, a second later than it was.
 
-**Attacks.** Both first cases pass. No new way to lose data was tried. See [the review](../reviews/changed-tests-left-overs-again.md).
+**Attacks.** Both first cases pass. No new way to lose data was tried. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-left-over-qemus-again-and-with-a-journals-start).

@@ -24,6 +24,6 @@ What remains:
 **Attacks.** Guests were migrated three times in a row beside their old sources, on a file and on a socket, and then saved, restored, copied over and removed. A socket's guest migrated on beside a left-over target.
 `atsfs check`, also an older one, accepts the new value, and an older daemon took a guest over beside it. A repair of the sound volume found nothing. Ten unwritten disks with no locks cost about 15 more reads a second, 76 for 61, for as long as their guest runs.
 But two stale guests were still migrated, and wrote, as before this fix. One was the old source of a migration within one host: its seek succeeds, it lets go, and nothing lists it. The other was a listed target whose host was then fenced, or stopped and started: its entry became the tenure in which its source had gone on, which is not stale.
-One thing got worse: a migration with no locks cannot be tried again beside its first target if any one disk has not been written since. And the socket's case that first showed the bug still fails as it was written, since it is quicker than the listing. See [the review](../reviews/changed-tests-second-migrations.md).
+One thing got worse: a migration with no locks cannot be tried again beside its first target if any one disk has not been written since. And the socket's case that first showed the bug still fails as it was written, since it is quicker than the listing. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-second-migrations-and-left-over-qemus).
 Since fixed: [the old source](local-old-source-is-migrated-on.md), [the fence](fence-clears-a-left-over.md) and [the retry](retry-beside-a-left-over-target.md). The seconds before the listing are open, and
 `test_a_stale_guest_on_a_socket_is_not_migrated_on_before_it_is_listed` is expected to fail.

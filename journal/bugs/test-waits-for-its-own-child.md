@@ -13,7 +13,7 @@ had stalled. The parent waited in `vfork`, with Python's lock held, so nothing c
 
 **Cost.** None.
 
-**Attacks.** [A review](../reviews/changed-tests-hangs-and-histories.md) found the test as strict as before, and searched the others for the same race. It found none.
+**Attacks.** [A review](../reviews/changed-tests.md#the-tests-that-changed-with-a-hang-and-with-a-historys-false-alarm) found the test as strict as before, and searched the others for the same race. It found none.
 A close waits for the array only if a change through that descriptor has ended since its last close, and the child that sets a stall closes it first. So a change must end during a stall that its
 checkpoint then meets. Elsewhere the stall holds the write itself, is used up by one command, ends by itself, or ends in a fence; and no test that holds a descriptor starts a child during a pause.
 The search was by reading the functions that have a stall or a pause beside a thread or an open file. It would miss one that has both only through helpers. The three closest cases passed 12 runs each.

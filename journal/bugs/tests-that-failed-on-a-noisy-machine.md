@@ -29,4 +29,4 @@ None of those limits stands for a promise. Two faults of the product came to lig
 
 **Cost.** The fuzzer no longer passes through the closing thread, which has tests of its own.
 
-**Attacks.** See [the review](../reviews/changed-tests-noise-and-tools.md). It accepts three of the six changes. Those to the guide, the benchmark and the history are less strict than what they replace.
+**Attacks.** See [the review](../reviews/changed-tests.md#the-tests-that-changed-for-a-noisy-machine-and-with-the-operators-tools). It accepts three of the six changes. Those to the guide, the benchmark and the history are less strict than what they replace.

@@ -13,4 +13,4 @@ noted if it landed after its rescue slot was deposed, though before that was dra
 
 **Cost.** None.
 
-**Attacks.** With only these changes to the checkers, c8361e0 passes all five seeds. The 44 mutations that break P3 or P4 in a scenario still do. See [the review](../reviews/changed-tests-space.md).
+**Attacks.** With only these changes to the checkers, c8361e0 passes all five seeds. The 44 mutations that break P3 or P4 in a scenario still do. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-unmount-replay-the-red-seeds-and-the-run-directory).

@@ -45,4 +45,4 @@ More compare-and-writes are more chances of [SCST's deadlock](../../docs/storage
 
 **Attacks.** On a socket, 960 ragged writes and zeroings under tears, lost replies and power cuts, and 18 deaths in the middle of one,
 spoilt nothing; c8361e0 fails most such rounds. Nor did ten kinds of error, or a held comparison whose connection was dropped.
-One more cost: a write of one sector fails if that sector cannot be read. See [the review](../reviews/changed-tests-torn.md).
+One more cost: a write of one sector fails if that sector cannot be read. See [the review](../reviews/changed-tests.md#the-tests-that-changed-with-torn-small-writes).

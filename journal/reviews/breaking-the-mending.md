@@ -16,7 +16,7 @@ A reader who wrote none of it looked for the cases that its tests lacked. The st
 ## Found, and left
 
 - D83, on real daemons: 205 s for one page of regions. A release waits for the mending, the checkpoint for the release, and the answer
-  for the checkpoint. [The cure](../patches/region-release-awaits-no-mending.patch) passes 24 seeds of its story, which fails in 4 of 8 without it.
+  for the checkpoint. [The cure](../bugs/four-remainders-of-the-mending.md) passes 24 seeds of its story, which fails in 4 of 8 without it.
   It has had no random seeds. With it, a release that gives up just as its host's testimony lands may leave the region owned until that host leaves.
 - D84 (seed 270000438), D85 and W16. The last two come from reading.
 - Seed 1099000025: `evict` fails with the array's error if the slots are destroyed twice while it runs.

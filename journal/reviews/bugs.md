@@ -300,3 +300,33 @@
 | Where a security policy forbade a ring's commands but not SG_IO, each read or write lost its path, so the host could not mount | review, then a unit test | Threads take over, as on an old kernel |
 | Workers went on using a session whose preemption waited for quiet, so on LIO a busy host's never was | review, then a unit test | Its loan is recalled meanwhile |
 | `check` of a volume in use said that a file had a writer and a reader, while a host that restarted from a rescue slot passed both to its next life | seed 179 with `--check-in-use` | A false alarm: a rescue slot writes no file, so its own next life is no rival |
+
+## The evidence for the promises
+
+| Layer | What runs | In CI | Once, on atsfs 0.1 (83db35a) |
+|---|---|---|---|
+| [Models](../../spec/README.md) | Spin models of the protocol, exhaustively | up to 9.5 million states each | |
+| [Simulation](../../docs/testing.md) | the shipping core, 2 to 48 hosts, every fault, one checker for each promise | thousands of seeds, and directed scenarios | 1,000,000 new seeds, 17,688 cluster-hours and 1.8 million takeovers, none red. The 200,000 just before had two red, since fixed ([journal](simulation.md#the-last-campaign)) |
+| Crash points | a crash at each write of twelve operations, and again in its recovery | some 3,700 single and 9,200 double | |
+| Mutations | each `guard()` of the core removed, and a check required to go red | all | |
+| [Real processes](../../tests/history/README.md) | recorded clients and a checker, written without reading the implementation | short runs, and the 90 s stalls | three hours at 48 hosts, just before the last fixes: no wrong byte in 6.2 million reads under 9,809 faults. Two passed. One was red for a fenced host that was slow to rejoin, which is fixed; the same hour on the final code then had no report ([journal](final-check.md)). An [earlier check](third-check.md) had ten minutes on 48 machines |
+| Real guests | QEMU and libvirt, under emulation | migrations, a failure at each step of one, and [the guide](../../docs/guide.md) on two whole hosts | 300 migrations |
+| Fuzzers | records, replay, mount, `check`, vhost-user, the iSCSI initiator, the SAN | 20 s or so each | [22 minutes each](../../docs/testing.md), but for the initiator's and the SAN's |
+
+The simulation and the history checker each judge P1 to P10 in every run. These aim at one:
+
+| | Model | On real processes |
+|---|---|---|
+| P1 | `takeover`, `space` | `test_a_killed_hosts_data_images_and_space_are_taken_over`, `test_replay_of_a_dead_hosts_journal_spares_what_survivors_rewrote` |
+| P2 | `space` | `test_40_of_48_hosts_grow_in_the_same_second`, `test_48_hosts_hold_6000_images_while_40_grow` |
+| P3 | `takeover`, `paths` | `test_a_host_stalls_for_90_seconds_with_writes_queued`; `tests/storage/` on LIO and dm-multipath |
+| P4 | `leases` | `tests/filesystem/test_leases.py`, `tests/guests/` |
+| P5 | | `test_a_killed_hosts_data_images_and_space_are_taken_over` |
+| P6 | `space` | `test_all_hosts_fill_a_volume_and_then_one_gets_it_all` |
+| P7 | | `tests/filesystem/test_full_volume.py` |
+| P8 | | `test_guests_outlive_90_seconds_of_silence_with_default_settings`, `test_all_hosts_stall_for_90_seconds`, `test_every_path_down_for_90_seconds_costs_only_time` |
+| P9 | | `test_random_faults_under_load` |
+| P10 | `names` | `tests/filesystem/test_leases.py` |
+| P11 | `snapshot_cut`, `snapshot_request` | `test_snapshots_and_rollbacks_under_random_faults`, `tests/guests/test_snapshotted_guests.py` |
+
+[safety-review.md](safety-review.md) has what a reading suspected but could not show.

@@ -1,6 +1,6 @@
 # The promises, checked in January 2027
 
-A tester who read no source held a record of clients' calls against what the brief and the documents promised at c8361e0. Every daemon and the simulated array
+A tester who read no source held a record of clients' calls against what the requirements and the documents promised at c8361e0. Every daemon and the simulated array
 was its own process. **Eight bugs broke promises, and all were [known issues](../../README.md#known-issues) already.** No run showed a block in two files or a fenced host's write landing.
 
 ## The runs

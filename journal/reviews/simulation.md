@@ -124,3 +124,35 @@ Four were red, and none of those lost data.
 | 84012467 | [A sync failed, and the next succeeded](../bugs/sync-fails-for-a-read.md) | open |
 
 Another 200,000 ran on the last core, which is that of 44d8af2c, from 36,000,001 on in each range. Six were red: 36003382 for that sync, and [five others](../bugs/five-red-seeds.md), which are open.
+
+## What the checkers judge
+
+| Promise | What is checked | Where |
+|---|---|---|
+| P1 | Every byte read comes from a write that no answered write has replaced, synced or not, whatever became of the array's cache. Sizes likewise. A file that nobody removed still exists. A failed sync stays failed. | `checkers/content_history`, `name_history` |
+| P2 | `atsfs check` finds no overlap and no leak. An overlap also shows as foreign bytes under P6. | `calm_phase` |
+| P3 | In the array's audit, no command of a life changes the medium once its slot says `drained`. No write that it begins later succeeds. Once the slot says `recovered`, no read, seek, change, sync or lock does either, even from memory. | `checkers/fence_watcher`, `users/checked_file` |
+| P4 | No lease is granted while another host holds a conflicting one, unless that host has been recovered. A new holder reads what the last one wrote. An old handle is refused once another host has written. No third host gets in while a handoff's name stands. No two live slots have one name. | `checkers/lease_history`, `handoff_history`, `users/checked_file` |
+| P5 | Within the stale window and a minute of the last fault, every dead host is recovered, and every deleted block is free and counted. Timed fencing gets the extra time that P5 allows it. Nobody is refused a lease in favour of a host that it has seen silent for well over the grace. | `calm_phase`, `referee` |
+| P6 | A byte that no write explains is zero. Each write has its own pattern. | `checkers/content_history` |
+| P7 | No ENOSPC on a volume with room, nor from an array that had room again when the write began. On a small one, one host reaches 99% of the free space, and overwrite, discard and delete still work. | `referee`, `calm_phase` |
+| P8 | No host is fenced unless it alone was held up for a third of a grace, or evicted; nor well before the stale window unless its recoverer was asking for something, or it had a takeover of its own. A stall of all hosts, a power cut and a clock jump are no excuse. No EIO unless the array failed a command. | `referee` |
+| P9 | A host that is well never waits two thirds of a grace for an image that it holds, growth included. Each reset of the LUN is for a fault on its sender's paths, or is one of at most two for a host that is being taken over, and one more for each fault or 30 s meanwhile. | `referee` |
+| P10 | What was closed is seen by whoever opens it next. Names and attributes are always current. A reader with no lease lags an fsync by at most 2 s, under any fault, and not at all if it is open for writing. | `checkers/content_history`, `name_history` |
+| [Locks](../../docs/filesystem.md#locks) | No two owners hold conflicting locks until the host of one is recovered. A holder reads what the last one wrote, and can overwrite it. Nobody is refused for a lock that nobody holds or wants, and in the end all are free. | `checkers/lock_history`, `users/lock_users` |
+| [Resuming](../../docs/guests.md#after-a-takeover) | In a third of the runs, guests outlive their hosts' lives. One that is woken finds no other's write, and all of its own, flushed or not. One that is resumed had no rival. Each refusal has a cause. | `users/guest` |
+
+## Crash points
+
+A *step* is any command that can change the array. For each step of eighteen operations, the host is
+stopped in seven manners (`crashes/interruption.h`): with the command landed, torn, late in the fabric, late
+inside the array, or followed by the loss of some or all of the cache, and by a pause in place of a
+death. Either a peer recovers it or it restarts. Then the recoverer is stopped at each step of that
+recovery. CI tries every pair of steps, with the manners taking turns; `--thorough` tries every pair
+of manners too. Four operations on clones are long, so CI tries two manners at each of their steps, and stops the recoverer after every sixteenth.
+
+## The longest run of the fuzzers
+
+At c7e6e6c five of them
+ran for 22 minutes each, and found nothing: 2.3 million runs on records, 1.2 million on a vhost-user
+session, 31,705 on `check`, 26,967 on a mount and 1,685 on a replay. The last three are shallow.

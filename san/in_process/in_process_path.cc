@@ -1,5 +1,7 @@
 #include "san/in_process/in_process_path.h"
 
+#include <set>
+
 #include <algorithm>
 #include <map>
 
@@ -53,8 +55,8 @@ struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_
   bool is_open() const { return session && !closed; }
 
   Task<atsfs::Reply> execute_on_worker(Runtime& caller, const Command& command) override {
-    ATSFS_ASSERT(worker == &caller && is_running(*worker));
-    return execute(shared_from_this(), *worker, &command);
+    ATSFS_ASSERT(workers.contains(&caller) && is_running(caller));
+    return execute(shared_from_this(), caller, &command);
   }
 
   static Task<atsfs::Reply> execute(std::shared_ptr<Connection> self, Runtime& caller,
@@ -97,7 +99,7 @@ struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_
   }
 
   Array& array;
-  Runtime* worker = nullptr;
+  std::set<Runtime*> workers;
   IsRunning is_running;
   SessionHandle session;
   bool closed = false;
@@ -167,8 +169,7 @@ Task<atsfs::Reply> InProcessPath::execute(const Command& command) {
 std::shared_ptr<SharedSession> InProcessPath::share_with(Runtime& worker) {
   assert_own_thread();
   if (!connection_) return nullptr;
-  ATSFS_ASSERT(!connection_->worker || connection_->worker == &worker);
-  connection_->worker = &worker;
+  connection_->workers.insert(&worker);
   connection_->is_running = is_running_;
   return connection_;
 }

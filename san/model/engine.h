@@ -151,7 +151,7 @@ class Engine {
 
   std::array<std::atomic<uint64_t>, 1021> swaps_{};  // COMPARE AND WRITEs that won, by sector
   Instant powered_at_{}, logins_end_at_{};
-  Bottleneck controller_, zeroing_, inbound_, outbound_;
+  Bottleneck controller_, zeroing_, comparing_, inbound_, outbound_;
   std::atomic<uint32_t> places_taken_ = 0;  // in the task set
 };
 

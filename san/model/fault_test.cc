@@ -56,6 +56,16 @@ TEST(Faults, HostsQueueForAnArrayThatIsShortOfCommands) {
   EXPECT_NEAR((bench.time.now() - start) / 1ms, 1000, 1);
 }
 
+TEST(Faults, OneLockQueuesEveryHostsComparisonsAndNoPlainWrite) {
+  Bench bench({.compare_lock_time = 100ms});
+  const Instant start = bench.time.now();
+  for (uint64_t sector = 0; sector < 9; ++sector) bench.a.send(compare_and_write(sector, 0, 1));
+  EXPECT_TRUE(bench.b.run(write(20, 1)).good());
+  EXPECT_LT(bench.time.now() - start, 100ms);
+  EXPECT_TRUE(bench.b.run(compare_and_write(9, 0, 1)).good());
+  EXPECT_NEAR((bench.time.now() - start) / 1ms, 1000, 1);
+}
+
 TEST(Faults, ALooseCompareAndWriteMissesAPlainWriteButNoOtherOfItsKind) {
   for (bool loose : {false, true}) {
     for (bool rival_is_plain : {false, true}) {

@@ -76,7 +76,9 @@ struct Options {
   bool descriptor_sense = false;  // D_SENSE=1
   // SBC keeps only other COMPARE AND WRITEs from landing between the compare and the write.
   bool loose_compare_and_write = false;
-  Duration zeroing_per_mib{};             // added service time of UNMAP and WRITE SAME
+  Duration
+      compare_lock_time{};     // as on LIO: each COMPARE AND WRITE holds the LUN's one lock so long
+  Duration zeroing_per_mib{};  // added service time of UNMAP and WRITE SAME
   uint64_t zeroing_bytes_per_second = 0;  // for all sessions together; 0 is no limit
   bool force_unit_access = true;  // if false DPOFUA is 0 and the bit is ignored, as on LIO's TCMU
   // As on Linux LIO, though not under its name: PREEMPT AND ABORT aborts nothing.

@@ -125,6 +125,8 @@ void Engine::accept(const JobHandle& job) {
     compare_early(*job);
   Duration service = draw(options.service_delay);
   service += time_in_controller(operation);
+  if (operation == Operation::compare_and_write && options.compare_lock_time > Duration::zero())
+    service += comparing_.occupy(runtime.now(), options.compare_lock_time);
   if (operation == Operation::unmap || operation == Operation::write_same) {
     uint64_t sectors = std::min(sectors_of(job->decoded), options.bytes / sector_bytes);
     service += time_to_zero(sectors * sector_bytes);

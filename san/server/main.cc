@@ -120,6 +120,8 @@ void add_personality(CLI::App& serve, Options& array) {
                  "D_SENSE=1: sense in descriptor format");
   serve.add_flag("--loose-compare-and-write", array.loose_compare_and_write,
                  "Let a plain write land between the compare and the write");
+  add_parsed(serve, "--compare-lock-time", array.compare_lock_time, parse_duration,
+             "Run one COMPARE AND WRITE at a time, each for this long");
   serve.add_flag("--terse", array.terse, "Have no pages on limits, provisioning or the cache");
   serve.add_flag("!--no-compare-and-write", array.compare_and_write,
                  "Advertise COMPARE AND WRITE but reject it");

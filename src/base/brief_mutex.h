@@ -15,6 +15,7 @@ class BriefMutex {
     }
     mutex_.lock();
   }
+  bool try_lock() { return mutex_.try_lock(); }
   void unlock() { mutex_.unlock(); }
 
  private:

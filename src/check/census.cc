@@ -73,6 +73,8 @@ Task<Status> Census::read_map(FileId file, bool has_root, Records records, FileC
   CO_ASSIGN(const auto root, co_await read_root(reader_, file, has_root, records));
   note_page(root, {}, {}, result);
   result.root_version = root.version;
+  result.origin = root.page.origin;
+  result.is_flattening = root.page.is_flattening;
   result.recorded = {root.page.live_blocks, root.page.discarded_blocks, root.page.mapped_end,
                      root.page.newest_epoch};
   count(file.index, root.page.entries, {}, result);
@@ -95,6 +97,9 @@ Task<Status> Census::read_planes(const Root& root, Records records, FileCensus& 
   if (root.page.has_table) {
     CO_ASSIGN(const auto table, co_await read_snapshot_table(reader_, root));
     note_page(table, {}, index_blocks, result);
+    for (const SnapshotRow& row : table.page.snapshots) {
+      if (row.state != SnapshotState::plain) result.origin_epochs.insert(row.epoch);
+    }
   }
   CO_ASSIGN(const auto headers, co_await read_headers(reader_, root, records));
   for (const Header& header : headers) note_page(header, {}, index_blocks, result);

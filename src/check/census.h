@@ -36,6 +36,9 @@ struct FileCensus {
   std::vector<BadPage> bad_pages;  // at most a few of each kind
   std::optional<Block> block_past_the_end;
   std::optional<LogicalBlock> epoch_twice_at;  // a MiB with two versions of one epoch
+  CloneOrigin origin;
+  bool is_flattening = false;
+  std::set<Epoch> origin_epochs;  // of its clonable and closing snapshots
 
   bool has(Mirror mirror) const;
 };

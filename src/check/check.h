@@ -34,6 +34,7 @@ struct Report {
   uint64_t files = 0;
   uint64_t directories = 0;   // the root too
   uint64_t orphans = 0;       // deleted or not yet named
+  uint64_t kept_origins = 0;  // deleted, but no orphans: their blocks stay for their clones
   uint64_t active_hosts = 0;  // live, or not yet recovered
   uint64_t journal_records = 0;
 

@@ -58,7 +58,8 @@ void judge_files(const Catalog& catalog, const Census& census, const Journals& j
   const bool will_tidy = someone_will_tidy(journals);
   for (const auto& [index, file] : census.files) {
     const CatalogEntry& entry = catalog.at(index);
-    const bool is_orphan = !entry.is_linked() && !entry.is_damaged();
+    const bool is_orphan =
+        !entry.is_linked() && !entry.is_damaged() && !catalog.is_a_kept_origin(index);
     look.blocks.being_freed += file.counted.discarded;
     (is_orphan ? look.blocks.being_freed : look.blocks.in_files) += file.counted.live;
     (is_orphan ? look.blocks.being_freed : look.blocks.in_maps) += file.map_blocks;

@@ -6,11 +6,12 @@
 namespace atsfs::check {
 
 std::string_view name_of(Problem problem) {
-  constexpr std::string_view names[] = {"overlap",           "marked_free",     "leak",
-                                        "out_of_range",      "stranded",        "damaged_record",
-                                        "damaged_map",       "damaged_journal", "mirrors_disagree",
-                                        "wrong_counter",     "bad_claim",       "bad_name",
-                                        "unfinished_repair", "degraded_mirror", "damaged_event"};
+  constexpr std::string_view names[] = {"overlap",       "marked_free",       "leak",
+                                        "out_of_range",  "stranded",          "damaged_record",
+                                        "damaged_map",   "damaged_journal",   "mirrors_disagree",
+                                        "wrong_counter", "bad_claim",         "bad_name",
+                                        "bad_origin",    "unfinished_repair", "degraded_mirror",
+                                        "damaged_event"};
   static_assert(std::size(names) == size_t(Problem::damaged_event) + 1);
   return names[size_t(problem)];
 }

@@ -25,6 +25,7 @@ enum class Problem {
   wrong_counter,      // a count or a bound does not match what it sums up
   bad_claim,          // a claim by an incarnation that never was, or a writer beside readers
   bad_name,           // a name cannot be found, is taken twice, or does not lead to the root
+  bad_origin,         // a clone's origin is missing, or its lease does not keep that alive
   unfinished_repair,  // 'check --repair' was interrupted
   degraded_mirror,    // one copy of a page is torn or unreadable; a crash may leave that
   damaged_event,      // a line of history is lost; nothing depends on it

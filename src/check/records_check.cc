@@ -110,14 +110,15 @@ Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
   CO_TRY(co_await check_unused_roots(reader, catalog, findings));
 
   report.active_hosts = registry.active().size();
-  report.files = report.directories = report.orphans = 0;
+  report.files = report.directories = report.orphans = report.kept_origins = 0;
   for (const auto& [index, file] : catalog.files()) {
     check_file(index, catalog, geometry, findings);
     if (!file.is_in_use()) continue;
     check_lease(index, catalog, registry, geometry, findings);
-    ++(!file.is_linked()     ? report.orphans
-       : file.is_directory() ? report.directories
-                             : report.files);
+    ++(catalog.is_a_kept_origin(index) ? report.kept_origins
+       : !file.is_linked()             ? report.orphans
+       : file.is_directory()           ? report.directories
+                                       : report.files);
   }
   check_names(geometry, catalog, names, findings);
   check_locks(geometry, catalog, names, registry, findings);

@@ -5,6 +5,7 @@
 #include "base/task_group.h"
 #include "check/census.h"
 #include "check/files_check.h"
+#include "check/origins_check.h"
 
 namespace atsfs::check {
 namespace {
@@ -38,6 +39,7 @@ class SpaceCheck {
     judge_regions();
     judge_blocks();
     judge_files(catalog_, census_, journals_, unjudged_, look_);
+    judge_origins(catalog_, census_, look_.findings);
     judge_used_space();
     for (Incarnation host : journals_.registry().active()) {
       CO_ASSIGN(auto damage, co_await journals_.find_damage(host));

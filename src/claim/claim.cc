@@ -4,6 +4,7 @@
 #include "claim/damage_watch.h"
 #include "claim/fencing.h"
 #include "claim/settlement.h"
+#include "layout/region.h"
 
 namespace atsfs {
 namespace {
@@ -50,9 +51,16 @@ bool ClaimedSector::belongs_here(const SectorBytes& bytes) const {
          (may_be_blank_ && is_all_zeros(bytes));
 }
 
-// Mending waits for takeovers, which can pass a destroyed record but not an unreadable one.
+// Mending waits for takeovers, which can pass a destroyed record but not an unreadable one. That
+// of a region waits for checkpoints too, which give regions back.
 bool ClaimedSector::waits_for_mending(const Result<SectorBytes>& found, Damage damage) const {
-  if (found) return lane_ == Lane::metadata && damage == Damage::fail && !belongs_here(*found);
+  if (found) {
+    const auto region = decode<RegionRecord>(bytes_, session_.geometry(), address_);
+    const bool is_a_release = region && region->record.owner == session_.self() &&
+                              guard("release_of_a_region_awaits_no_mending");
+    return lane_ == Lane::metadata && damage == Damage::fail && !is_a_release &&
+           !belongs_here(*found);
+  }
   return failed_with(found, Code::io) && (lane_ == Lane::metadata || lane_ == Lane::recovery);
 }
 

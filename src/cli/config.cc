@@ -23,6 +23,10 @@ Status apply_file(CLI::App& app, const std::string& file) {
         return fail(Code::invalid, "{}: there is no setting \"{}\". See `atsfs mount --help`", file,
                     key.str());
       }
+      if (key == "no-old-writes") {
+        return fail(Code::invalid, "{}: give --no-old-writes on the command line, for one mount",
+                    file);
+      }
       if (option->count() == 0) option->add_result(to_text(value))->run_callback();
     }
   } catch (const toml::parse_error& error) {

@@ -7,6 +7,10 @@ namespace atsfs::cli {
 
 using check::FileView;
 
+static OrderedJson if_known(const FileView& file, uint64_t bytes) {
+  return file.is_damaged ? OrderedJson() : OrderedJson(bytes);
+}
+
 Result<std::string> scope_of(const std::string& target) {
   if (is_device_url(target)) return "/";
   ASSIGN(const MountEntry mount, find_mount(target));
@@ -44,14 +48,36 @@ std::string describe_holder(const FileView& file) {
   return text;
 }
 
+std::string describe_origin(const FileView& file) {
+  if (!file.origin) return "";
+  const auto& [id, path, snapshot] = *file.origin;
+  const std::string name = path.empty()       ? fmt::format("the deleted file {}", id.file.index)
+                           : snapshot.empty() ? "a deleted snapshot of " + path
+                                              : path + "@" + snapshot;
+  return file.is_flattening ? name + ", being flattened" : name;
+}
+
+OrderedJson sizes_json(const FileView& file) {
+  return {{"path", file.path},
+          {"size_bytes", if_known(file, file.size)},
+          {"allocated_bytes", if_known(file, file.live_blocks * block_bytes)}};
+}
+
 OrderedJson file_json(const FileView& file) {
-  auto known = [&](uint64_t bytes) { return file.is_damaged ? OrderedJson() : OrderedJson(bytes); };
+  OrderedJson origin;
+  if (file.origin) {
+    origin = {{"path", text_or_null(file.origin->path)},
+              {"snapshot", text_or_null(file.origin->snapshot)},
+              {"number", file.origin->id.file.index.value}};
+  }
   return {{"path", file.path},
           {"type", file.kind == FileKind::directory ? "directory" : "file"},
           {"number", file.id.index.value},
-          {"size_bytes", known(file.size)},
-          {"allocated_bytes", known(file.live_blocks * block_bytes)},
+          {"size_bytes", if_known(file, file.size)},
+          {"allocated_bytes", if_known(file, file.live_blocks * block_bytes)},
           {"snapshot_count", file.snapshots.size()},
+          {"origin", origin},
+          {"flattening", file.is_flattening},
           {"holder", text_or_null(file.writer)},
           {"readers", file.readers},
           {"successor", text_or_null(file.successor)},

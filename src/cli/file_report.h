@@ -17,6 +17,8 @@ void add_scope_options(CLI::App& app, ReportOptions& options);
 std::set<FileIndex> damage_met_by(const Target& target);
 
 std::string describe_holder(const check::FileView& file);
+std::string describe_origin(const check::FileView& file);  // empty unless it is a clone
 OrderedJson file_json(const check::FileView& file);
+OrderedJson sizes_json(const check::FileView& file);  // a part of that
 
 }  // namespace atsfs::cli

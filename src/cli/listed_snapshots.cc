@@ -23,6 +23,7 @@ Result<ListedSnapshot> parse_row(const Json& row, const std::string& image, File
   ASSIGN(listed.id.identity.value, field<uint64_t>(row, "identity"));
   ASSIGN(listed.size, field<uint64_t>(row, "size"));
   ASSIGN(listed.freed_by_deleting, field<uint64_t>(row, "frees"));
+  listed.has_been_cloned = field<bool>(row, "is_cloned").value_or(false);
   ASSIGN(const int64_t time, field<int64_t>(row, "time"));
   listed.time = WallTime(Duration(time));
   return listed;

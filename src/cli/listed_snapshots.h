@@ -14,7 +14,8 @@ struct ListedSnapshot {
   SnapshotId id;
   uint64_t size = 0;
   WallTime time;
-  uint64_t freed_by_deleting = 0;
+  uint64_t freed_by_deleting = 0;  // once it has no clones
+  bool has_been_cloned = false;
 
   std::string path() const { return image + "@" + name; }
 };

@@ -16,10 +16,28 @@ namespace {
 
 constexpr int exit_failure = 1, exit_usage = 2;
 
-// False unless the parse has failed at a word that should have been a command.
-bool explain_unknown_command(const CLI::App& app) {
+const CLI::App* last_command_of(const CLI::App& app) {
   const CLI::App* last = &app;
   while (!last->get_subcommands().empty()) last = last->get_subcommands().front();
+  return last;
+}
+
+// False unless the parse has left over a word that is nearly an option.
+bool explain_mistyped_option(const CLI::App& app) {
+  const std::vector<std::string> extra = app.remaining(true);
+  if (extra.empty() || !extra.front().starts_with("--")) return false;
+  std::vector<std::string> names;
+  for (const CLI::Option* option : last_command_of(app)->get_options())
+    std::ranges::copy(option->get_lnames(), std::back_inserter(names));
+  const std::string typed = extra.front().substr(0, extra.front().find('='));
+  const std::optional<std::string> meant = suggest(typed.substr(2), names);
+  if (meant) say(stderr, "There is no option '{}'. Did you mean '--{}'?\n", typed, *meant);
+  return meant.has_value();
+}
+
+// False unless the parse has failed at a word that should have been a command.
+bool explain_unknown_command(const CLI::App& app) {
+  const CLI::App* const last = last_command_of(app);
   std::vector<std::string> names;
   for (const CLI::App* command : last->get_subcommands({})) names.push_back(command->get_name());
   const std::vector<std::string> extra = app.remaining(true);
@@ -68,7 +86,7 @@ int run(int argument_count, char** arguments) {
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    if (explain_unknown_command(app)) return exit_usage;
+    if (explain_unknown_command(app) || explain_mistyped_option(app)) return exit_usage;
     return app.exit(error) == 0 ? 0 : exit_usage;
   }
   if (app.get_subcommands().empty()) {

@@ -23,8 +23,17 @@ Result<uint64_t> inode_at(const std::filesystem::path& path) {
   return status.st_ino;
 }
 
+Status call_about(const SnapshotPath& snapshot, const char* command) {
+  ASSIGN(const uint64_t inode, inode_at(snapshot.image));
+  TRY(call_through_fences(snapshot.image,
+                          {{"command", command}, {"inode", inode}, {"name", snapshot.name}}));
+  return ok();
+}
+
+}  // namespace
+
 // The daemon knows a request that comes again by its id.
-Result<Json> call(const std::filesystem::path& path, Json request) {
+Result<Json> call_through_fences(const std::filesystem::path& path, Json request) {
   std::random_device random;
   request["request"] = std::uniform_int_distribution<uint64_t>(1)(random);
   std::optional<std::chrono::steady_clock::time_point> deadline;
@@ -39,14 +48,6 @@ Result<Json> call(const std::filesystem::path& path, Json request) {
     std::this_thread::sleep_for(gap_between_attempts);
   }
 }
-
-Status call_about(const SnapshotPath& snapshot, const char* command) {
-  ASSIGN(const uint64_t inode, inode_at(snapshot.image));
-  TRY(call(snapshot.image, {{"command", command}, {"inode", inode}, {"name", snapshot.name}}));
-  return ok();
-}
-
-}  // namespace
 
 Result<uint64_t> image_at(const std::filesystem::path& path) {
   TRY(file_at(path));
@@ -77,17 +78,17 @@ Status create_snapshots(const std::vector<std::filesystem::path>& targets, const
     }
     request["inodes"].push_back(inode);
   }
-  TRY(call(targets.at(0), request));
+  TRY(call_through_fences(targets.at(0), request));
   return ok();
 }
 
 Status create_snapshot_of(int file, const std::filesystem::path& directory, const std::string& name,
                           SnapshotIdentity identity) {
   ASSIGN(const uint64_t inode, inode_at(fmt::format("/proc/self/fd/{}", file)));
-  TRY(call(directory, {{"command", "snapshot-create"},
-                       {"name", name},
-                       {"identity", identity.value},
-                       {"inodes", {inode}}}));
+  TRY(call_through_fences(directory, {{"command", "snapshot-create"},
+                                      {"name", name},
+                                      {"identity", identity.value},
+                                      {"inodes", {inode}}}));
   return ok();
 }
 
@@ -100,7 +101,7 @@ Result<uint64_t> delete_snapshots(const std::filesystem::path& target,
   ASSIGN(const uint64_t inode, inode_at(target));
   Json request{{"command", "snapshot-delete-many"}, {"inodes", {inode}}, {"all", !name}};
   if (name) request["name"] = *name;
-  ASSIGN(const Json answer, call(target, request));
+  ASSIGN(const Json answer, call_through_fences(target, request));
   return field<uint64_t>(answer, "deleted");
 }
 
@@ -110,7 +111,7 @@ Status roll_back_to(const SnapshotPath& snapshot) {
 
 Status resize_image(const std::filesystem::path& image, uint64_t size) {
   ASSIGN(const uint64_t inode, inode_at(image));
-  TRY(call(image, {{"command", "resize"}, {"inode", inode}, {"size", size}}));
+  TRY(call_through_fences(image, {{"command", "resize"}, {"inode", inode}, {"size", size}}));
   return ok();
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "layout/snapshot_table.h"
+#include "machine/control.h"
 
 namespace atsfs::cli {
 
@@ -14,6 +15,8 @@ struct SnapshotPath {
   std::filesystem::path image;
   std::string name;
 };
+
+Result<Json> call_through_fences(const std::filesystem::path& path, Json request);
 
 // IMAGE@NAME, cut at the last @.
 Result<SnapshotPath> parse_snapshot_path(const std::string& text);

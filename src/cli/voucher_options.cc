@@ -1,6 +1,8 @@
 #include "cli/voucher_options.h"
 
+#include "cli/listed_snapshots.h"
 #include "cli/snapshot_calls.h"
+#include "lease/snapshot_ticket.h"
 #include "machine/control.h"
 
 namespace atsfs::cli {
@@ -19,6 +21,11 @@ std::vector<CLI::Option*> VoucherOptions::add_to(CLI::App& app) {
       add_text("--from", source, "The arriving guest is the one that holds the image on that host")
           ->type_name("HOST")
           ->excludes(by_ticket);
+  CLI::Option* by_snapshot =
+      add_text("--snapshot", snapshot,
+               "Its memory was saved with this snapshot, to which the image has been rolled back")
+          ->type_name("NAME")
+          ->excludes(by_ticket, by_source);
   // It lets a guest onto a disk that has no ticket of its, such as a copy. It is off because a
   // guest whose memory is older than its disk then ruins that. See journal/tickets-and-managers.md.
   CLI::Option* by_word =
@@ -26,22 +33,26 @@ std::vector<CLI::Option*> VoucherOptions::add_to(CLI::App& app) {
              "--unchecked", unchecked,
              "You know that the arriving guest's memory fits the image, as with a copy of its "
              "disk. If it does not, the guest ruins its filesystem")
-          ->excludes(by_ticket, by_source);
+          ->excludes(by_ticket, by_source, by_snapshot);
   CLI::Option* for_process =
       app.add_option("--process", process,
                      "The arriving guest is this QEMU, and not the next one to open the image")
           ->type_name("PID")
           ->check(CLI::PositiveNumber.description(""));
-  return {by_ticket, by_source, by_word, for_process};
+  return {by_ticket, by_source, by_snapshot, by_word, for_process};
 }
 
 Status VoucherOptions::give(const std::string& image) const {
-  if (!ticket && !source && !unchecked)
+  if (!ticket && !source && !snapshot && !unchecked)
     return fail(Code::invalid, "--process needs --ticket, --from or --unchecked");
   if (source == "") return fail(Code::invalid, "--from needs a host's name; see 'atsfs hosts'");
   Json request = {{"command", "vouch"}, {"unchecked", unchecked}};
   ASSIGN(request["inode"], image_at(image));
   if (ticket) request["ticket"] = *ticket;
+  if (snapshot) {
+    ASSIGN(const ListedSnapshot found, find_snapshot(image, *snapshot));
+    request["ticket"] = to_string(ticket_of(found.id.identity));
+  }
   if (source) request["from"] = *source;
   if (process) request["process"] = *process;
   const Result<Json> answer = call_through_restarts(image, request);

@@ -8,13 +8,13 @@
 namespace atsfs::cli {
 
 struct VoucherOptions {
-  std::optional<std::string> ticket, source;
+  std::optional<std::string> ticket, source, snapshot;
   bool unchecked = false;
   std::optional<int32_t> process;
 
   // Returns the options that it has added.
   std::vector<CLI::Option*> add_to(CLI::App& app);
-  bool is_given() const { return ticket || source || unchecked || process; }
+  bool is_given() const { return ticket || source || snapshot || unchecked || process; }
   // Has the daemon check the voucher, and keep it for the guest.
   Status give(const std::string& image) const;
 };

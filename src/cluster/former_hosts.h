@@ -2,10 +2,13 @@
 #pragma once
 
 #include "claim/host_session.h"
-#include "layout/slot.h"
+#include "cluster/heartbeat.h"
 
 namespace atsfs {
 
+// Whether the slot must stay as it is, since the table that would take its copy is not in use yet.
+bool awaits_the_table(HostSession& session, std::span<const Peer> peers, const SlotRecord& slot,
+                      const HostIdentity& joiner);
 // Before a joiner on that machine takes the slot.
 Task<Status> remember_former_host(HostSession& session, SlotRecord slot, uint64_t machine_id);
 // The sectors that name this host's initiator. It reads nothing unless that name was given.

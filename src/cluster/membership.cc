@@ -13,6 +13,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint32_t spare_join_attempts = 8;
+constexpr int max_tries_to_evict = 8;
 constexpr int ticks_before_telling_of_a_wait = 3;
 
 // A damaged slot may be that of a namesake, which has yet to write it again.
@@ -129,7 +130,7 @@ Task<Status> Membership::take_name() {
   };
   // One that is silent may be dead or only stalled, and nothing but its takeover settles that.
   auto has_the_better_claim = [&](const Peer& peer) {
-    return is_namesake(peer) && peer.version != at_first[peer.slot.value].version &&
+    return is_namesake(peer) && peer.changed_in != at_first[peer.slot.value].changed_in &&
            (!peer.record.is_joining || peer.slot < session_.self().slot);
   };
 
@@ -233,16 +234,29 @@ Task<Status> Membership::wait_for_host_slot() {
     bool all_beating = true;
     Incarnation silent;  // one slot is enough
     for (const Peer& peer : std::span(registry_.peers()).first(session_.geometry().host_slots)) {
-      if (!peer.intact) continue;
+      if (!peer.intact || awaits_an_upgrade(peer)) continue;
       if (peer.record.is_reusable()) co_return ok();
-      all_beating &= peer.is_live() && peer.version != at_first[peer.slot.value].version;
+      all_beating &= peer.is_live() && peer.changed_in != at_first[peer.slot.value].changed_in;
       if (registry_.is_past_its_grace(peer)) silent = peer.incarnation();
     }
     if (all_beating) break;
     if (guard("joiner_needs_a_slot")) registry_.need(silent);
     CO_TRY(co_await heartbeat_.next_tick());
   }
-  co_return fail(registry_full());
+  if (!identity_.upgrades || !slot_that_awaits_an_upgrade()) co_return fail(registry_full());
+  CO_TRY(co_await switch_on(session_, registry_, heartbeat_, session_.known_features()));
+  co_return ok();
+}
+
+bool Membership::awaits_an_upgrade(const Peer& peer) const {
+  return awaits_the_table(session_, registry_.peers(), peer.record, identity_);
+}
+
+const Peer* Membership::slot_that_awaits_an_upgrade() const {
+  for (const Peer& peer : std::span(registry_.peers()).first(session_.geometry().host_slots)) {
+    if (peer.intact && awaits_an_upgrade(peer)) return &peer;
+  }
+  return nullptr;
 }
 
 // A rescue slot has no journal, so a host with no slot at all may take it over.
@@ -293,8 +307,9 @@ Task<Status> Membership::evict(std::string name) {
   }
   for (Incarnation victim : victims) {
     Status advanced = co_await takeovers_.advance(victim, TakeoverReason::evicted);
-    const bool met_damage = failed_with(advanced, Code::damaged) || failed_with(advanced, Code::io);
-    if (met_damage && session_.damage_watch()) {
+    // The slots may be destroyed again as soon as they have been mended.
+    for (int tries = 1; tries < max_tries_to_evict && session_.damage_watch(); ++tries) {
+      if (!failed_with(advanced, Code::damaged) && !failed_with(advanced, Code::io)) break;
       CO_TRY(co_await registry_.refresh_all());
       CO_TRY(co_await outwait_damaged_slots(session_, registry_));
       advanced = co_await takeovers_.advance(victim, TakeoverReason::evicted);
@@ -332,6 +347,12 @@ Task<std::optional<EventRecord>> Membership::ending_of(Incarnation victim) {
 }
 
 Error Membership::registry_full() const {
+  if (const Peer* peer = slot_that_awaits_an_upgrade()) {
+    return {Code::no_space,
+            fmt::format("no host slot is free, and that of {}, which was taken over, cannot be "
+                        "reused before 'atsfs upgrade'; run that, or unmount a host",
+                        peer->record.name)};
+  }
   return {Code::no_space, fmt::format("all {} host slots are in use; unmount or evict a host first",
                                       session_.geometry().host_slots)};
 }

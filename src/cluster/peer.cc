@@ -20,6 +20,11 @@ Punctuality judge_punctuality(bool succeeded, Duration lateness, Deadlines deadl
                                                             : Punctuality::late;
 }
 
+bool Peer::is_only_suspended_in(const SlotRecord& later) const {
+  return is_live() && later.is_suspended() && later.number == record.number &&
+         later.beats == record.beats && later.beat_at == record.beat_at;
+}
+
 bool Peer::shows_being_fenced(Incarnation life) const {
   return incarnation() == life && record.state == SlotState::fencing;
 }
@@ -34,6 +39,13 @@ bool Peer::shows_ended(Incarnation life) const {
   if (record.number < life.number) return !guard("old_copy_voids_nothing");
   if (!guard("claims_wait_for_replay")) return record.is_reusable() || record.drained;
   return record.is_reusable();
+}
+
+void Peer::count_silence_before_suspension(Deadlines deadlines) {
+  const Duration silence = silence_before_suspension(deadlines);
+  watched_ticks = silent_ticks = unexplained_ticks = silence / deadlines.beat_interval();
+  changed_at -= silence;
+  changed_since_tick = false;
 }
 
 void Peer::tick(Punctuality punctuality, bool follows_a_reset, Deadlines deadlines) {

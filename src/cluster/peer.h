@@ -24,6 +24,8 @@ inline Duration spread_of_one_failure(Deadlines deadlines) {
   return deadlines.beat_interval() * 5 / 2;
 }
 
+inline Duration silence_before_suspension(Deadlines deadlines) { return deadlines.grace / 2; }
+
 struct Peer {
   SlotIndex slot;
   SlotRecord record;
@@ -33,17 +35,22 @@ struct Peer {
   uint32_t silent_ticks = 0;       // those of them that count towards its grace
   uint32_t unexplained_ticks = 0;  // those of them that did not closely follow a reset of the LUN
   bool changed_since_tick = true;
-  bool is_needed = false;  // after its grace, in this silence
-  Instant changed_at;      // when we saw it change
+  bool is_needed = false;   // after its grace, in this silence
+  Instant changed_at;       // when we saw it change
+  uint64_t changed_in = 0;  // that version. A suspension counts as no change.
+  Instant suspended_at;
 
   Incarnation incarnation() const { return {slot, record.number}; }
   bool is_live() const { return record.state == SlotState::live; }
+
+  bool is_only_suspended_in(const SlotRecord& later) const;
 
   // Of any incarnation of this slot.
   bool shows_being_fenced(Incarnation life) const;
   bool shows_drained(Incarnation life) const;  // none of its commands can land any more
   bool shows_ended(Incarnation life) const;    // its claims are void
 
+  void count_silence_before_suspension(Deadlines deadlines);  // which its suspender has watched
   void tick(Punctuality punctuality, bool follows_a_reset, Deadlines deadlines);
   bool is_past_its_grace(Deadlines deadlines, Instant now) const;
   bool fell_silent_with(const Peer& other, Deadlines deadlines) const;

@@ -158,8 +158,18 @@ void Registry::note(SlotIndex slot, const SlotRecord& record, uint64_t version) 
   ATSFS_ASSERT(slot.value < peers_.size());
   Peer& peer = peers_[slot.value];
   if (version <= peer.version) return;
-  peer = {slot, record, version, true};
-  peer.changed_at = session_.runtime().now();
+  const Instant now = session_.runtime().now();
+  if (peer.is_only_suspended_in(record)) {
+    peer.record = record;
+    peer.version = version;
+    peer.intact = true;
+  } else {
+    peer = {slot, record, version, true};
+    peer.changed_at = now;
+    peer.changed_in = version;
+    if (record.is_suspended()) peer.count_silence_before_suspension(deadlines());
+  }
+  if (record.is_suspended()) peer.suspended_at = now;
 }
 
 bool Registry::follows_a_reset() {

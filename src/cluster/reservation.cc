@@ -17,12 +17,17 @@ bool is_named(const Registry& registry, Key key) {
 }
 
 // A host that is restarting has two slots, and one set of keys.
-size_t count_hosts(const Registry& registry) {
+KeyCensus take_census(const HostSession& session, const Registry& registry) {
+  KeyCensus census{.shares_the_limit = session.has(Feature::large_fleets)};
   std::set<std::string_view> names;
   for (const Peer& peer : registry.peers()) {
-    if (!peer.record.is_reusable()) names.insert(peer.record.name);
+    if (peer.slot == session.self().slot && !registry.is_janitor()) census.rank = names.size();
+    if (peer.record.is_reusable()) continue;
+    names.insert(peer.record.name);
+    census.limit = std::max<size_t>(census.limit, peer.record.key_limit);
   }
-  return names.size();
+  census.hosts = names.size();
+  return census;
 }
 
 // `unnamed_since` is in the heartbeat's healthy time.
@@ -52,7 +57,7 @@ Task<> watch_reservation(HostSession& session, Registry& registry, Heartbeat& he
   ATSFS_ASSERT(session.self());  // so a slot names its own key, which it must never sweep
   std::map<Key, Duration> unnamed_since;
   for (uint64_t tick = 1; co_await heartbeat.next_tick(); ++tick) {
-    session.device().note_hosts(count_hosts(registry));
+    heartbeat.tell_key_limit(session.device().share_keys(take_census(session, registry)));
     // A joiner that finds every slot taken has to wait, so its time begins again.
     const bool spares_keys = !registry.has_free_slot() && guard("full_table_spares_keys");
     if (spares_keys) unnamed_since.clear();

@@ -35,6 +35,7 @@ Task<Result<Json>> list(ImageContext& context, FileId file, const Json& request)
                       {"time", row.time.time_since_epoch().count()},
                       {"epoch", row.epoch.value},
                       {"identity", row.identity.value},
+                      {"is_cloned", row.state == SnapshotState::clonable},
                       {"frees", frees[index]}});
   }
   co_return listed;

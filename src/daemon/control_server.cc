@@ -37,17 +37,17 @@ Status ControlServer::listen(const std::filesystem::path& path) {
   return ok();
 }
 
-Task<std::string> ControlServer::answer(std::string line) {
+Task<RequestServer::Answer> ControlServer::answer(std::string line) {
   Result<Json> result = co_await execute(Json::parse(line, nullptr, false));
+  RequestServer::Answer answer;
   if (result && result->is_binary()) {
-    const Json::binary_t& bytes = result->get_binary();
-    std::string text = to_line({{"result", {{"bytes", bytes.size()}}}});
-    text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-    co_return text;
+    answer.data = std::move(result->get_binary());
+    result = Json{{"bytes", answer.data.size()}};
   }
-  co_return to_line(result
-                        ? Json{{"result", *result}}
-                        : Json{{"code", result.error().code}, {"error", result.error().message}});
+  answer.text =
+      to_line(result ? Json{{"result", *result}}
+                     : Json{{"code", result.error().code}, {"error", result.error().message}});
+  co_return answer;
 }
 
 Task<Result<Json>> ControlServer::execute(Json request) {

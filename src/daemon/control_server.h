@@ -20,7 +20,7 @@ class ControlServer {
   Task<> stop() { return server_.stop(); }
 
  private:
-  Task<std::string> answer(std::string line);
+  Task<RequestServer::Answer> answer(std::string line);
   Task<Result<Json>> execute(Json request);
 
   std::map<std::string, ControlCommand> commands_;

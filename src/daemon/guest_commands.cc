@@ -151,6 +151,7 @@ Task<Result<Json>> find_writer(Image& image) {
   CO_TRY(co_await registry.refresh(lease.writer));
   const bool is_held = is_being_written(lease, registry);
   co_return Json{{"holder", is_held ? Json(registry.peer(lease.writer.slot).record.name) : Json()},
+                 {"beats", is_held ? registry.peer(lease.writer.slot).record.beats : 0},
                  {"is_lost", !is_held && is_unreleased(lease)}};
 }
 
@@ -163,6 +164,20 @@ Task<Result<Json>> need_writer(Daemon* daemon, Json request) {
   co_return writer;
 }
 
+Task<Result<Json>> last_ticket(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(file));
+  Image& image = handle->image();
+  const LeaseRecord lease = image.lease_holder().with_ended_holds();
+  const bool is_held = handle->is_held_for(Access::exclusive);
+  // After a rollback the list has a snapshot's ticket, which is of no hold.
+  const bool has_one = !is_held && is_good(lease.ticket, lease, image.latest_possible_writer());
+  (void)co_await handle->close();  // it has changed no content
+  co_return Json{{"ticket", has_one ? Json(to_string(plain_form(lease.good.front()))) : Json()},
+                 {"is_held", is_held}};
+}
+
 }  // namespace
 
 void add_guest_commands(Daemon& daemon) {
@@ -170,6 +185,7 @@ void add_guest_commands(Daemon& daemon) {
   daemon.add_command("cancel_handoff", std::bind_front(cancel_handoff, &daemon));
   daemon.add_command("vouch", std::bind_front(vouch, &daemon));
   daemon.add_command("ticket", std::bind_front(list_tickets, &daemon));
+  daemon.add_command("last_ticket", std::bind_front(last_ticket, &daemon));
   daemon.add_command("need_writer", std::bind_front(need_writer, &daemon));
   daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
 }

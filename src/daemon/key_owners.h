@@ -2,13 +2,9 @@
 #pragma once
 
 #include "device/open_paths.h"
-#include "layout/slot.h"
+#include "layout/former_hosts.h"
 
 namespace atsfs {
-
-// A command that joins has this and a random number for its name, which says nothing of its
-// machine.
-inline constexpr std::string_view commands_name_prefix = "atsfs-tool-";
 
 inline KeyOwners key_owners_for(std::string own_name) {
   auto names_by_key = [](std::span<const uint8_t> table) {

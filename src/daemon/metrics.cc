@@ -127,14 +127,14 @@ class Snapshots {
   Instant rested_;
 };
 
-Task<std::string> answer(Snapshots* snapshots, std::string request) {
+Task<RequestServer::Answer> answer(Snapshots* snapshots, std::string request) {
   const bool found = request.starts_with("GET /metrics ") || request.starts_with("GET /metrics?");
   std::string body = "There is only GET /metrics.\n";
   if (found) body = co_await snapshots->text();
-  co_return fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
-      "Connection: close\r\n\r\n{}",
-      found ? "200 OK" : "404 Not Found", body.size(), body);
+  co_return RequestServer::Answer{
+      fmt::format("HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\n"
+                  "Connection: close\r\n\r\n{}",
+                  found ? "200 OK" : "404 Not Found", body.size(), body)};
 }
 
 Result<asio::ip::tcp::endpoint> parse_address(std::string text) {

@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "daemon/key_owners.h"
+#include "daemon/lives_seen.h"
 #include "daemon/namesakes.h"
 
 namespace atsfs {
@@ -51,6 +52,10 @@ Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
     co_return fail(volume.error());
   }
   life->volume = std::move(*volume);
+  if (device_options_.role == KeyKind::host) {
+    life->watch = std::make_shared<LifeWatch>(loop_);
+    life->watch->start(*life->volume, life->device->initiator().name);
+  }
   Incarnation incarnation = life->volume->incarnation();
   spdlog::info("{} joined in slot {} as incarnation {}", mount_options_.host_name, incarnation.slot,
                incarnation.number);
@@ -66,6 +71,7 @@ Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
   } else {
     co_await life->volume->stop("this host was fenced");
   }
+  if (life->watch) co_await life->watch->stop();
   co_await life->device->close();
   co_return status;
 }
@@ -79,6 +85,7 @@ Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
   CO_ASSIGN(life_, std::move(life));
   // The operator vouched for the outage that is over, not for the next.
   mount_options_.restore_reservation = false;
+  device_options_.has_no_old_writes = false;
   co_return ok();
 }
 

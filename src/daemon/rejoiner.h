@@ -13,6 +13,8 @@
 
 namespace atsfs {
 
+class LifeWatch;
+
 class Rejoiner {
  public:
   Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role = KeyKind::host);
@@ -45,6 +47,7 @@ class Rejoiner {
   struct Life {
     std::unique_ptr<Device> device;
     std::unique_ptr<Volume> volume;
+    std::shared_ptr<LifeWatch> watch;  // only a daemon's
     OpenOptions opened_with;
     size_t added_paths = 0;
     bool ended = false;

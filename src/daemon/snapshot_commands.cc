@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "volume/flattening.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {
@@ -74,6 +75,28 @@ Task<Result<Json>> resize(Host* host, Json request) {
   co_return Json::object();
 }
 
+Task<Result<Json>> flatten(Host* host, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  const std::shared_ptr<Volume> volume = host->volume();
+  CO_TRY(co_await volume->snapshots().flatten(FileId::from_inode_number(inode)));
+  spdlog::info("began to flatten inode {}", inode);
+  co_return Json::object();
+}
+
+Task<Result<Json>> flatten_progress(Host* host, Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  CO_ASSIGN(const uint64_t position, field<uint64_t>(request, "position"));
+  const std::shared_ptr<Volume> volume = host->volume();
+  CO_ASSIGN(const FlatteningProgress progress,
+            co_await look_at_flattening(volume->snapshots().context(),
+                                        FileId::from_inode_number(inode), position));
+  co_return Json{{"state", progress.state},
+                 {"position", progress.position},
+                 {"size", progress.size},
+                 {"own_bytes", progress.own_bytes},
+                 {"may_have_clones", progress.may_have_clones}};
+}
+
 }  // namespace
 
 void add_snapshot_commands(Host& host) {
@@ -81,6 +104,8 @@ void add_snapshot_commands(Host& host) {
   host.add_command("snapshot-delete", std::bind_front(remove, &host));
   host.add_command("snapshot-delete-many", std::bind_front(remove_many, &host));
   host.add_command("snapshot-rollback", std::bind_front(roll_back, &host));
+  host.add_command("flatten", std::bind_front(flatten, &host));
+  host.add_command("flatten-progress", std::bind_front(flatten_progress, &host));
   host.add_command("resize", std::bind_front(resize, &host));
 }
 

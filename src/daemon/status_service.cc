@@ -111,28 +111,41 @@ class StatusService final : public Service {
     }
   }
 
+  // It also looks at once when the volume's use has doubled, as it has for a host that has just
+  // mounted.
   Task<> keep_counting() {
-    while (co_await rest(time_between_looks_at_the_count)) {
+    Instant looked_at = daemon_.loop().now();
+    uint64_t used_then = check::few_files;
+    while (co_await rest(beat())) {
       const std::shared_ptr<Volume> volume = daemon_.volume();
-      const bool may_have_many = volume->space_usage().max_files > check::small_file_table;
-      if (may_have_many && !volume->is_fenced() && volume->status_board().is_to_count_files())
-        (void)co_await count_if_due(*volume);  // the next look tries again
+      if (volume->is_fenced() || !volume->status_board().is_to_count_files()) continue;
+      const SpaceUsage usage = volume->space_usage();
+      const bool is_time = usage.used_bytes / block_bytes > 2 * used_then ||
+                           daemon_.loop().now() >= looked_at + time_between_looks_at_the_count;
+      if (!is_time || usage.max_files <= check::small_file_table) continue;
+      (void)co_await count_if_due(*volume);  // the next look tries again
+      used_then = std::max<uint64_t>(usage.used_bytes / block_bytes, check::few_files);
+      looked_at = daemon_.loop().now();
     }
   }
 
   Task<Status> count_if_due(Volume& volume) {
     const std::shared_ptr<Device> device = daemon_.rejoiner().share_device();
     CO_ASSIGN(const auto reader, co_await check::Reader::open(daemon_.loop(), *device));
-    CO_ASSIGN(const auto last, co_await check::read_file_count(reader, time_between_counts));
-    if (last) co_return ok();
-    CO_ASSIGN(const bool is_worth_it, co_await check::seems_to_have_many_files(reader));
-    if (!is_worth_it) co_return ok();
+    CO_ASSIGN(const auto last, co_await check::read_file_count(reader, check::life_of_a_count));
+    CO_ASSIGN(const uint64_t estimate, co_await check::estimate_files(reader));
+    if (estimate <= check::few_files) co_return ok();
+    // Until there is a count each `status` reads as much, so to rest would spare the array nothing.
+    const bool is_urgent =
+        !last || estimate > 2 * (uint64_t(last->files) + last->directories + last->orphans) +
+                                check::few_files;
+    if (!is_urgent && last->time > daemon_.loop().wall_time() - time_between_counts) co_return ok();
     FileCount count;
     for (FileIndex first; first.value < reader.geometry().files;
          first = first + indexes_in_a_step) {
       CO_ASSIGN(const auto files, co_await check::survey_part(reader, first, indexes_in_a_step));
       CO_TRY(co_await check::add_to_count(reader, files, count));
-      const bool goes_on = co_await rest(beat() / 2);
+      const bool goes_on = co_await rest(is_urgent ? 0s : beat() / 2);
       if (!goes_on || volume.is_fenced()) co_return ok();
     }
     co_return co_await volume.status_board().publish(std::move(count));

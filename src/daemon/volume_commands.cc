@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "daemon/backup_commands.h"
+#include "daemon/clone_command.h"
 #include "daemon/daemon.h"
 #include "daemon/guest_commands.h"
 #include "daemon/snapshot_commands.h"
@@ -91,6 +92,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("state", std::bind_front(state, &daemon));
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   add_guest_commands(daemon);
+  add_clone_command(daemon);
   add_snapshot_commands(daemon);
   add_backup_commands(daemon);
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));

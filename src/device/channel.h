@@ -4,7 +4,7 @@
 // Invariants:
 // - When a call returns, no copy of its command can still land, unless the Device is fenced.
 // - True means all that the Device's own call would mean. After false, ask the Device.
-// - Writes are taken only while the array has FUA, so none needs a flush.
+// - A write that has succeeded is durable: it had FUA, or a flush has followed it.
 #pragma once
 
 #include "base/buffers.h"

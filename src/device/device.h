@@ -122,6 +122,23 @@ struct RollbackMark {
   std::function<std::optional<uint64_t>(Sector, const SectorBytes&)> version_of;
   std::function<Task<Result<bool>>(Path&)> lacks_a_change;  // the Device sets this
 };
+
+// A sector that says whether a host which has lost all its keys may go on. Nothing if it is
+// damaged.
+struct Witness {
+  Sector sector;
+  std::function<std::optional<bool>(Sector, const SectorBytes&)> admits;
+  std::optional<Sector> copy;  // which can answer in its place
+};
+
+// What the slots say that bears on this host's share of the LUN's keys.
+struct KeyCensus {
+  size_t hosts = 1;
+  bool shares_the_limit = false;  // a host that is refused a key tells the others
+  size_t limit = 0;               // as one has told it, or 0
+  size_t rank = 0;                // among the hosts that answer
+};
+
 inline constexpr std::string_view lun_has_gone_back =
     "the LUN has gone back in time: it is a clone, or was rolled back";
 
@@ -172,8 +189,11 @@ class Device {
   virtual Task<Status> unregister_key() = 0;
   virtual Task<Result<std::vector<Key>>> registered_keys() = 0;  // sorted, each once
 
-  // So many hosts have the volume mounted. This one keeps to its share of the LUN's keys.
-  virtual void note_hosts(size_t) {}
+  // This host keeps to its share of the LUN's keys. Returns how many it holds, or 0 if none knows.
+  virtual size_t share_keys(KeyCensus) { return 0; }
+  // Until forget_slot(), a missing key is registered again, and is used if each of these in turn
+  // then admits the host. False if that is not safe on these paths.
+  virtual bool outlive_the_keys(std::vector<Witness>) { return false; }
 
   // Exclusive Access, All Registrants. A reservation of any other type is Code::unsupported.
   virtual Task<Result<bool>> is_reserved() = 0;

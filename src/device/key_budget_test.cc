@@ -24,7 +24,7 @@ class Host : public DeviceRig {
   }
 
   void be_among(size_t hosts) {
-    device.note_hosts(hosts);
+    device.share_keys({hosts});
     world.run_for(5s);
   }
 
@@ -135,6 +135,24 @@ TEST(KeyBudget, ARestartReplacesEveryKeyOfItsPredecessor) {
     host.world.run_for(1s);
     EXPECT_EQ(host.portals_with_keys().size(), 2);
     return outcome == Preemption::drained && host.count("alpha", Operation::management) == 0;
+  });
+}
+
+TEST(Suspension, AHostThatReturnsReadsForNoGuestBeforeItsSlotNamesThePath) {
+  expect_guarded("returned_host_reads_by_named_paths", [] {
+    Host host;
+    host.device.note_announced({1}, host.device.propose_paths());
+    EXPECT_TRUE(
+        host.device.outlive_the_keys({{{1}, [](Sector, const SectorBytes&) { return true; }}}));
+    EXPECT_TRUE(
+        host.world.run(host.join("beta", DeviceRig::key_of(2)).preempt(make_hosts_key(1, 0x100))));
+    host.world.run_for(10s);
+    const auto read = host.start(DeviceRig::first_byte(host.device, 5));
+    const bool has_waited = !*read;
+    host.device.note_announced({1}, host.device.propose_paths());
+    host.world.run_for(1s);
+    EXPECT_TRUE(*read && **read);
+    return has_waited;
   });
 }
 

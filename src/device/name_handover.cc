@@ -131,6 +131,20 @@ std::unexpected<Error> name_is_taken(const OpenOptions& options, const std::stri
               options.portals.empty() ? "--initiator-name" : "in /etc/iscsi/initiatorname.iscsi");
 }
 
+std::unexpected<Error> record_is_missing(const OpenOptions& options, const std::string& host) {
+  return fail(Code::not_ready,
+              "{} before 'atsfs upgrade', so nothing records its initiator name or its portals. If "
+              "it had {}, this mount could let its queued writes in. If no other machine ever had "
+              "that name, or that machine is powered off and the array lists no session of it, "
+              "mount once with --no-old-writes{}",
+              host.empty() ? "a host whose slot has been reused may have been taken over"
+                           : fmt::format("host {} was taken over", host),
+              options.initiator_name,
+              options.portals.empty()
+                  ? ". Or leave out --initiator-name, which gives this machine a name of its own"
+                  : "");
+}
+
 }  // namespace
 
 std::optional<std::set<Key>> keys_under_name(std::span<const uint8_t> full_status,
@@ -167,7 +181,7 @@ Task<Result<bool>> may_be_anothers_name(EventLoop& loop, const OpenOptions& opti
 Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLock& lock) {
   if (!options.find_namesakes || !guard("joiner_looks_for_namesakes")) co_return ok();
   const NameLock::Owner last = lock.last_owner();
-  CO_ASSIGN(const NameInUse use, co_await use_of_name(loop, options, Key{last.key}));
+  CO_ASSIGN(NameInUse use, co_await use_of_name(loop, options, Key{last.key}));
   // Nobody takes the name from a host that has a key. So a restart need not look at the volume, and
   // nor need a machine that has been refused and tries again.
   if (use.hosts_keys.contains(Key{last.key})) {
@@ -175,6 +189,9 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
     co_return name_is_taken(options, last.other_host);
   }
 
+  use.last_bound = lock.last_bound();
+  use.last_boot = lock.last_boot(options.machine_id);
+  use.is_the_kernels = !options.portals.empty();
   CO_ASSIGN(const std::unique_ptr<Device> device, co_await open_to_look(loop, options, use));
   Result<std::vector<Namesake>> found = co_await options.find_namesakes(*device, use);
   co_await device->close();
@@ -186,10 +203,16 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
   }
   if (!use.is_reserved) co_return ok();  // so no key of ours could let anything in
 
+  for (const Namesake& owner : owners) {
+    if (owner.is_unrecorded && !options.has_no_old_writes)
+      co_return record_is_missing(options, owner.host);
+  }
+  std::erase_if(owners, std::mem_fn(&Namesake::is_unrecorded));
+
   // This machine's own sessions are the business of its bindings.
-  if (lock.has_ever_bound()) {
-    std::erase_if(owners, [&](const Namesake& owner) { return owner.host == options.host_name; });
-  } else if (owners.empty()) {
+  if (use.last_bound) {
+    std::erase_if(owners, [&](const Namesake& owner) { return !owner.was_elsewhere; });
+  } else if (std::ranges::count(owners, options.host_name, &Namesake::host) == 0) {
     owners.push_back({options.host_name});  // an owner's slot may have been reused
   }
   for (const Namesake& owner : owners) {

@@ -25,11 +25,13 @@ struct KeyOwners {
 // Long enough for hosts that are mounted to take over the dead ones whose keys fill the LUN.
 inline constexpr Duration hosts_wait_for_room = 45s;
 
+inline constexpr size_t assumed_key_limit = 182;  // NetApp ONTAP's
+
 struct DeviceOptions {
   // How long a path may hold commands without answering any, while another path could take them.
   Duration failover_after = 4s;
-  // How many keys the LUN is taken to hold. NetApp ONTAP has this limit. See paths/key_budget.h.
-  size_t max_keys = 182;
+  // How many keys the LUN is taken to hold. With 0 the hosts find out. See paths/key_budget.h.
+  size_t max_keys = 0;
   Duration wait_for_room{};  // in register_key(), if the LUN holds no more
   // The paths carry the key of another program on this machine, so register_key() leaves them be.
   bool borrows_key = false;
@@ -60,9 +62,9 @@ struct Sessions {
   std::vector<std::unique_ptr<Path>> extra;
   // None, or for each path one that logs in as a command on this machine would. It gets no key.
   std::vector<std::unique_ptr<Path>> of_commands;
-  std::vector<Runtime*> workers;  // each shares a session with the core, and outlives the Device
+  std::vector<Runtime*> workers;  // they share the sessions with the core, and outlive the Device
   std::unique_ptr<PathSource> source;    // optional
-  bool workers_share_all_paths = false;  // as on a kernel device, and not one session each
+  bool workers_share_all_paths = false;  // as on a kernel device, and not one at a time
 };
 
 // This fails at once if none of the paths connects; the others join when they can.

@@ -10,8 +10,8 @@ using san::Alua;
 using san::Operation;
 using Portals = std::set<uint16_t>;
 
-// One host with a worker on each path, which writes once a millisecond whatever the answers. It has
-// no verdict on draining, so a preemption would show as a reset.
+// One host with a worker for each path, which writes once a millisecond whatever the answers. It
+// has no verdict on draining, so a preemption would show as a reset.
 class BusyHost : public DeviceRig {
  public:
   BusyHost(Alua alua, uint16_t paths, const std::vector<san::Fault>& from_the_start = {})
@@ -41,13 +41,18 @@ class BusyHost : public DeviceRig {
     world.run_for(settling);
     used_.clear();
     world.run_for(span);
-    Portals of_workers;
+    const Portals of_the_core = std::exchange(used_, {});
+    is_paused_ = true;
+    Bytes page(4 * KiB);
+    const iovec from = as_iovec(page);
     for (ThreadId worker{1}; worker.value <= device_->workers(); ++worker) {
-      if (device_->channel(worker).takes_writes(0)) of_workers.insert(worker.value);
+      EXPECT_EQ(world.run(device_->channel(worker).write({2048}, {&from, 1})),
+                !of_the_core.empty());
     }
-    EXPECT_EQ(of_workers, used_);
+    is_paused_ = false;
+    EXPECT_EQ(used_, of_the_core);
     EXPECT_EQ(failures, 0);
-    return used_;
+    return of_the_core;
   }
 
   PathState path(uint16_t portal) const { return device_->paths().at(portal - 1); }
@@ -59,7 +64,7 @@ class BusyHost : public DeviceRig {
  private:
   Task<> keep_writing() {
     for (uint64_t sector = 0; failures == 0; ++sector) {
-      tasks_.spawn(write_one(sector % 1024));
+      if (!is_paused_) tasks_.spawn(write_one(sector % 1024));
       co_await world.sleep(1ms);
     }
   }
@@ -71,6 +76,7 @@ class BusyHost : public DeviceRig {
 
   std::unique_ptr<Device> device_;
   Portals used_;
+  bool is_paused_ = false;
   TaskGroup tasks_{world};
 };
 

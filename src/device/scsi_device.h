@@ -60,14 +60,21 @@ class ScsiDevice final : public Device {
   Task<Status> reset(IsWanted is_wanted = {}) override {
     return paths_.reset_board().await_reset({}, std::move(is_wanted));
   }
-  void note_hosts(size_t hosts) override { paths_.key_budget().note_hosts(hosts); }
+  size_t share_keys(KeyCensus census) override { return paths_.share_keys(census); }
+  bool outlive_the_keys(std::vector<Witness> witnesses) override {
+    // Another machine may have been given the name since.
+    return !options_.initiator && paths_.registration().outlive_the_keys(std::move(witnesses));
+  }
   void share_resets_at(Sector sector) override { paths_.reset_board().place_at(sector); }
 
   PathBits propose_paths() override { return paths_.announcement().propose_paths(); }
   void note_announced(Sector slot, PathBits paths) override {
     paths_.announcement().note_announced(slot, paths);
   }
-  void forget_slot() override { paths_.announcement().forget_slot(); }
+  void forget_slot() override {
+    paths_.announcement().forget_slot();
+    paths_.registration().outlive_the_keys({});
+  }
 
   void set_grace(Duration grace) override { paths_.set_grace(grace); }
   void set_rollback_mark(RollbackMark rollback_mark) override;

@@ -121,8 +121,8 @@ Task<> ScsiDevice::keep_lending() {
 }
 
 void ScsiDevice::review_loans() {
-  const bool with_writes = lun_.traits().force_unit_access || !guard("worker_writes_need_fua");
-  paths_.lend(lun_.traits().max_transfer_sectors * sector_bytes, with_writes);
+  const bool has_fua = lun_.traits().force_unit_access || !guard("worker_writes_need_fua");
+  paths_.lend(lun_.traits().max_transfer_sectors * sector_bytes, has_fua, info().volatile_cache);
 }
 
 }  // namespace atsfs

@@ -21,9 +21,18 @@ bool may_be_a_backing_file(const Opening& opening) {
           (handle.is_held_for(Access::shared) && !handle.is_being_handed_here()));
 }
 
+Task<bool> is_rewritable(const Opening& opening) {
+  const std::shared_ptr<Volume> volume = opening.volume;
+  const Result<std::string> mark =
+      co_await volume->get_xattr(opening.handle->id(), "user.atsfs.rewritable");
+  co_return mark == "1";
+}
+
 // With the lock that QEMU would take. If a writer has just come, it goes without.
 Task<Status> forbid_writers(Opening& opening, std::function<bool(const Opening&)> is_still_due) {
   auto permit = co_await opening.file.lock_changes.acquire();
+  const bool is_excepted = co_await is_rewritable(opening);
+  if (is_excepted) co_return ok();
   const ByteLock lock{.range = qemu_forbids_writers,
                       .owner = opening.stand_in(),
                       .opening = opening.id(),

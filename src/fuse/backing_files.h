@@ -1,4 +1,5 @@
-// The daemon locks a guest's backing files for it, if its QEMU takes no locks.
+// The daemon locks a guest's backing files for it, if its QEMU takes no locks. It cannot tell
+// those from a medium that a manager rewrites before it changes it, so such a one has a mark.
 #pragma once
 
 #include "fuse/request.h"

@@ -60,4 +60,8 @@ Task<> lower_shrunk_node(Filesystem& filesystem, Opening& opening);
 // it is placed until it has been sent. So every later one is placed by the size that this gives.
 Task<> renew_node(Request request, const Opening& opening, const Attributes& found);
 
+// The request holds the inode's lock. But an append lets go of that before it has reached us, if
+// the size rises as it is placed, and so may still be on its way.
+bool follows_every_append(Request request, const Opening& opening);
+
 }  // namespace atsfs::fuse

@@ -196,7 +196,8 @@ void FileConnection::begin(KeptRequests::Kept kept, Lane& lane) {
   if (header.opcode == FUSE_FORGET || header.opcode == FUSE_BATCH_FORGET) return;
   header.nodeid = Nodes::root_of(number);
   const std::optional<DataRequest> data = DataRequest::parse(*kept);
-  if (data && data->fills_cache) return refuse(std::move(kept), EOPNOTSUPP);
+  if (data && data->fills_cache && !filesystem.files.shared().find(data->opening).is_a_tpms)
+    return refuse(std::move(kept), EOPNOTSUPP);
   if (waits_for_a_lock(*kept) && lock_waits_ >= max_lock_waits)
     return refuse(std::move(kept), ENOLCK);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/hooks.h"
 #include "guest/plugged_disks.h"
@@ -52,6 +53,18 @@ Task<Status> take_back(Request request, Opening& opening) {
   }
 }
 
+Task<Startup> startup_of_caller(Request request) {
+  return request.filesystem.programs.startup_of(pid_t(request.header.pid), request.header.uid);
+}
+
+// No source's end will begin its hold, and it could not migrate with a disk that it never writes.
+Task<Status> hold_if_it_loads_state(Request request, Opening& opening) {
+  const Handle& handle = *opening.handle;
+  if (handle.is_being_handed_here() || handle.is_held_for(Access::exclusive)) co_return ok();
+  const Startup startup = co_await startup_of_caller(request);
+  co_return startup == Startup::loads_state ? co_await take_back(request, opening) : ok();
+}
+
 // A QEMU with no locks takes up a disk that it may write. An error of the array's must not keep it
 // from running, so its next change makes up for that.
 Task<Status> take_up(Request request, Opening& opening) {
@@ -65,6 +78,8 @@ Task<Status> take_up(Request request, Opening& opening) {
     if (guard("old_source_is_refused_its_seek")) co_return taken;
   } else if (!guest.credential.names_a_hold()) {
     (void)co_await tickets::begin_hold(*opening.handle);
+  } else {
+    co_return co_await hold_if_it_loads_state(request, opening);
   }
   co_return ok();
 }
@@ -89,10 +104,6 @@ bool has_another_disk_of_that_name(OpenFiles& files, Process guest, const Openin
     return other && file != opening.handle->id() && other->handle->token().guest.has_held &&
            other->marks.path_hash == opening.marks.path_hash;
   });
-}
-
-Task<Startup> startup_of_caller(Request request) {
-  return request.filesystem.programs.startup_of(pid_t(request.header.pid), request.header.uid);
 }
 
 // It has held a file, and has opened all that its memory knows of.
@@ -126,7 +137,7 @@ bool is_outdated(const Credential& left, Handle& handle) {
 
 // All processes that are hidden from us count as one, so none of them may take a voucher.
 Task<Credential> first_credential(Request request, Opening& opening, Process guest,
-                                  bool brings_memory) {
+                                  Program program) {
   if (guest.id == 0) co_return Credential::needless();
   Filesystem& filesystem = request.filesystem;
   Host& host = filesystem.host;
@@ -137,6 +148,8 @@ Task<Credential> first_credential(Request request, Opening& opening, Process gue
   if (path) opening.marks.path_hash = hash_name(geometry, {}, *path).value;
   if (has_another_disk_of_that_name(filesystem.files, guest, opening))
     co_return host.vouchers().take(file, guest).value_or(Credential::of({}));
+  const bool brings_memory = program == Program::tpm ? host.vouchers().take(file, guest).has_value()
+                                                     : program != Program::guest;
   bool has_arrived = host.link_watch().has_arrived(guest);
   if (brings_memory) has_arrived = co_await has_settled_in(request, guest);
   if (has_arrived) co_return has_read_nothing;
@@ -201,6 +214,23 @@ Task<Status> note_guests_seek(Request request, Opening& opening) {
                    handle.token().process.id);
   }
   co_return co_await take_up(request, opening);
+}
+
+Task<Result<bool>> is_a_needless_save(Opening& opening, uint64_t offset, Buffers data) {
+  ATSFS_ASSERT(opening.program() == Program::tpm);
+  if (opening.changes > 0) co_return false;
+  Handle& handle = *opening.handle;
+  CO_TRY(co_await handle.prepare_change());
+  Bytes stored(total_bytes(data));
+  const iovec into = as_iovec(stored);
+  const Result<uint64_t> length = co_await handle.read(offset, {&into, 1});
+  if (length != stored.size()) co_return false;
+  const uint8_t* next = stored.data();
+  for (const iovec& piece : data) {
+    if (std::memcmp(next, piece.iov_base, piece.iov_len) != 0) co_return false;
+    next += piece.iov_len;
+  }
+  co_return true;
 }
 
 Task<> explain_missing_ticket(Filesystem& filesystem, Opening& opening) {

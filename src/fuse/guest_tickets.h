@@ -8,15 +8,19 @@
 //   a seek to the end            -                        a new ticket, unless it has just opened
 //                                                         or resized the file
 //   another open, only to read   it may switch over       likewise
+//
+// swtpm is like a QEMU with no locks, for the one file that it opens to read and write. Nothing on
+// its command line says that it is a migration's target, so the word that was left for it does. It
+// alone gets the kernel's cache, which its shared mapping needs. See journal/tpm-state.md.
 #pragma once
 
 #include "fuse/request.h"
 
 namespace atsfs::fuse {
 
-// For a guest that has no other descriptor of the file. `brings_memory` is by its command line.
+// For a guest that has no other descriptor of the file.
 Task<Credential> first_credential(Request request, Opening& opening, Process guest,
-                                  bool brings_memory);
+                                  Program program);
 // Before its locks change, for a guest that is about to write. If it has arrived, a file that it
 // has kept from every writer so far needs no ticket.
 void excuse_backing_file(Host& host, Opening& opening);
@@ -24,6 +28,9 @@ void excuse_backing_file(Host& host, Opening& opening);
 Task<Status> note_guests_open(Request request, Opening& opening);
 // Before the answer to a seek to the end, which is how QEMU takes up a disk after a switchover.
 Task<Status> note_guests_seek(Request request, Opening& opening);
+// Whether this is a TPM's first write, and changes no byte. Its hold has then begun. A target saves
+// what it has just loaded, and to write that would end the ticket of a source that may yet go on.
+Task<Result<bool>> is_a_needless_save(Opening& opening, uint64_t offset, Buffers data);
 // After Code::busy or Code::superseded. If the guest has no ticket, the log says how to give it
 // one.
 Task<> explain_missing_ticket(Filesystem& filesystem, Opening& opening);

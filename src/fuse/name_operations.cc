@@ -118,6 +118,7 @@ Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t
   if (name != no_name)
     request.filesystem.failures.remember(created->attributes.id, file_id(parent), name);
   CO_TRY(co_await request.assign_to_caller(opening, program, info.flags));
+  if (request.header.pid != 0) opening.as_created = {request.header.pid, created->attributes};
   co_return co_await request.reply_opened(opening, &created->attributes);
 }
 

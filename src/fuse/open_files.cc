@@ -203,6 +203,7 @@ void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
   shared.disk = is_for_the_core ? nullptr : &opening.disk;
   shared.changes = &opening.changes;
   shared.is_qemus = is_qemus(opening);
+  shared.is_a_tpms = opening.program() == Program::tpm;
   shared.has_safe_sectors = opening.has_safe_sectors();
   shared.pages = opening.file.pages.get();
   if (shared != opening.shared) shared_.put(opening.id(), opening.shared = std::move(shared));

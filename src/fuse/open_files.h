@@ -50,6 +50,7 @@ struct Marks {
   std::optional<uint64_t> sought_end;
   Qcow2Parts qcow2_parts;         // by the header that its guest has last read
   Instant loads_bitmaps_until{};  // or longer, if its guest has had no answer since
+  uint64_t failed_end = 0;        // of its last write that failed, until the kernel has undone that
 };
 
 // One open file description.
@@ -64,15 +65,17 @@ struct Opening {
   uint64_t published_changes = 0;
   bool closing = false;
   bool closes_a_lease = false;
+  bool may_be_a_probe = false;      // by the flags of its open: see pool_probes.h
   bool has_looked_beneath = false;  // see lock_backing_files()
   bool was_empty = false;  // at its first change, so its guest may be formatting an overlay
   std::map<uint32_t, bool> uses_pwrite{};  // by thread: see space_waits.h
   Instant next_explanation{};              // see explain_missing_ticket()
   struct {
     uint64_t sure = 0, lags_begun = 0;
-  } at_open{};             // its node's, if this daemon has seen that
-  SharedOpening shared{};  // as the other threads have it
-  MountPins::Pin pin{};    // if it is an export's, which umount cannot see
+  } at_open{};  // its node's, if this daemon has seen that
+  std::optional<std::pair<uint32_t, Attributes>> as_created{};  // until that thread has asked
+  SharedOpening shared{};                                       // as the other threads have it
+  MountPins::Pin pin{};  // if it is an export's, which umount cannot see
 
   Access access() const { return handle->token().access; }  // what its locks have obtained
   std::shared_ptr<FileLocks> cluster_locks() const;

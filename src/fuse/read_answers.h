@@ -1,12 +1,14 @@
-// Gives the kernel the answers to reads, on threads that nobody else waits for.
+// Gives the kernel the answers to reads, so that nobody else waits for one.
 //
 // Inside the answer to an asynchronous read, even a failed one, the kernel locks each of the
 // caller's pages. A user can keep one locked for ever, and no signal ends that wait. A request does
 // not show whether it is asynchronous.
 //
+// A worker sends its own, with a StandIn. Those that it may not risk, and the core's, go to a pool.
+//
 // Invariants:
 // - One user's answers take a few threads at most, and an idle thread is anybody's.
-// - No thread that has a loop sends such an answer.
+// - The core never sends such an answer.
 #pragma once
 
 #include <linux/fuse.h>
@@ -20,13 +22,14 @@
 #include <span>
 #include <vector>
 
-#include "base/runtime.h"
+#include "base/stand_in.h"
 #include "base/task.h"
 
 namespace atsfs::fuse {
 
 class ReadAnswers {
  public:
+  explicit ReadAnswers(std::span<EventLoop* const> workers);
   // No answer may be waiting.
   ~ReadAnswers();
 
@@ -47,6 +50,7 @@ class ReadAnswers {
   void admit(Line& line, Answer& answer);
   void work();
 
+  std::map<const Runtime*, StandIn> stand_ins_;
   std::mutex mutex_;
   std::map<uint32_t, Line> lines_;  // of the users that have an answer
   std::deque<Answer*> ready_;

@@ -73,7 +73,7 @@ Task<Status> assign(Request request, Opening& opening, Process process, Program 
     opening.marks.path_hash = earlier->marks.path_hash;
     opening.marks.qcow2_parts = earlier->marks.qcow2_parts;
   } else if (as_a_guest) {
-    credential = co_await first_credential(request, opening, process, as_a_guest != Program::guest);
+    credential = co_await first_credential(request, opening, process, *as_a_guest);
     opening.marks.is_yet_to_seek = true;
   }
   CO_TRY(files.assign(opening, process, program, request.user(), is_guests_disk));
@@ -125,11 +125,12 @@ Task<Result<Opening*>> Request::open(Marks marks, uint32_t rights) const {
     CO_TRY(co_await refuse_if_set_aside(*present, file(), connection.terms.exported_as));
   }
   const auto keeps_the_caps = filesystem.host.activity().meter(file());
-  TaskGroup caps(filesystem.host.loop());
-  caps.spawn(filesystem.host.cap_watch().learn(file()));
-  Result<std::unique_ptr<Handle>> opened = co_await present->open(file());
-  (void)co_await caps.join();
-  CO_ASSIGN(std::unique_ptr<Handle> handle, std::move(opened));
+  filesystem.host.cap_watch().begin_learning(file());
+  std::shared_ptr<const Walks::Step> step;
+  if (header.opcode == FUSE_OPEN && connection.is_the_mount())
+    step = filesystem.walks.step_of(header.pid, *present, file());
+  const LookAhead* const ahead = step ? &step->ahead : nullptr;
+  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await present->open(file(), ahead));
   marks.node = inode;
   // Only now, or any number of calls could pass at once.
   marks.user = user();
@@ -152,7 +153,9 @@ Caller Request::caller() const {
 Task<Program> Request::identify_caller(int flags) const {
   if ((flags & O_ACCMODE) == O_WRONLY) co_return Program::unknown;
   const auto thread = pid_t(header.pid);
-  co_return co_await filesystem.programs.identify(process_of(thread), thread, header.uid);
+  const Program program =
+      co_await filesystem.programs.identify(process_of(thread), thread, header.uid);
+  co_return program == Program::tpm && (flags & O_ACCMODE) != O_RDWR ? Program::other : program;
 }
 
 // What a guest cannot read is its log, and no disk.
@@ -271,8 +274,8 @@ Task<Status> Request::reply_opened(Opening& opening, const Attributes* created) 
     (void)co_await filesystem.files.close(opening);
     co_return noted;
   }
-  fuse_open_out open{.fh = opening.id().value,
-                     .open_flags = FOPEN_DIRECT_IO | parallel_direct_writes};
+  fuse_open_out open{.fh = opening.id().value};
+  if (opening.program() != Program::tpm) open.open_flags = FOPEN_DIRECT_IO | parallel_direct_writes;
   fuse_entry_out entry{};
   if (created) {
     entry = to_entry(*this, *created);

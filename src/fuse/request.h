@@ -61,7 +61,7 @@ struct Filesystem {
   Listings listings;
   Walks walks{host.loop(), listings};
   Programs programs{host.loop()};
-  ReadAnswers answers;  // for any thread
+  ReadAnswers answers{host.workers().loops_that_may_change_threads()};  // for any thread
 };
 
 class Request {

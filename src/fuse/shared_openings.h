@@ -28,6 +28,7 @@ using SharedBounds = std::shared_ptr<const SizeBounds>;
 struct SharedOpening {
   bool is_guests_disk = false;
   bool is_qemus = false;  // see OpenFiles
+  bool is_a_tpms = false;
   bool has_safe_sectors = false;
   GuestDisk* disk = nullptr;
   std::atomic<uint64_t>* changes = nullptr;

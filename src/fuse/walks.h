@@ -3,7 +3,8 @@
 // Before each lookup or create the kernel asks for the directory's attributes, to judge the
 // caller's rights: always, since we let it cache none, and in the same system call. So what is read
 // for that thread's latest such request is current enough for its lookup. That round also reads the
-// name that was last looked up there, and the next one in a listing.
+// name that was last looked up there, and the next one in a listing. Likewise the round for a file
+// serves its open.
 //
 // The reverse does not hold. A request for attributes may begin a new call, so it always reads.
 #pragma once

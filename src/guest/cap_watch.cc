@@ -40,6 +40,7 @@ CapWatch::CapWatch(Host& host, Runtime& runtime)
     : host_(host),
       policies_(runtime),
       quotas_(runtime, [&host] { return host.volume(); }),
+      learners_(runtime),
       stop_requested_(runtime) {}
 
 Task<> CapWatch::run() {
@@ -47,6 +48,7 @@ Task<> CapWatch::run() {
     co_await look_around();
     if (!stopping_) co_await stop_requested_.wait_for(look_interval);
   }
+  (void)co_await learners_.join();
   lately_capped_.clear();
   co_await quotas_.stop();
 }
@@ -104,12 +106,41 @@ Task<> CapWatch::learn(FileId file) {
   if (meter->limiter.is_capped() && !stopping_) lately_capped_[file] = meter;
 }
 
+void CapWatch::begin_learning(FileId file) {
+  if (!stopping_ && !being_learnt_.contains(file)) learners_.spawn(learn_and_tell(file));
+}
+
+Task<> CapWatch::learn_and_tell(FileId file) {
+  const auto ended = being_learnt_[file] = std::make_shared<Signal>(host_.loop());
+  co_await learn(file);
+  being_learnt_.erase(file);
+  ended->notify_all();
+}
+
+Task<> CapWatch::finish_learning(FileId file) {
+  const auto found = being_learnt_.find(file);
+  if (found == being_learnt_.end()) co_return;
+  const std::shared_ptr<Signal> ended = found->second;
+  co_await ended->wait();
+}
+
 Task<> CapWatch::learn_of_new(FileId file, FileId directory, bool has_a_name) {
   const std::shared_ptr<Activity::Meter> meter = host_.activity().meter(file);
   if (!has_a_name) made_in_[file] = directory;
   std::optional<Caps> inherited;
   co_await inherit(file, inherited);
   if (inherited && *inherited) meter->limiter.set(*inherited);
+}
+
+Task<Status> CapWatch::check_room_in(FileId directory, uint64_t blocks) {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  CO_ASSIGN(const Inherited inherited, co_await policies_.within(*volume, directory));
+  for (const Quota& quota : inherited.quotas) {
+    CO_ASSIGN(const uint64_t used, co_await quotas_.usage(quota.directory));
+    if (used + blocks * block_bytes > quota.bytes)
+      co_return fail(co_await leaves_no_room(*volume, quota));
+  }
+  co_return ok();
 }
 
 Task<> CapWatch::learn_of_a_directorys_change() {

@@ -20,8 +20,13 @@ class CapWatch {
 
   // After a failure the caps stay as they were, and are read again once there are requests.
   Task<> learn(FileId file);
+  // An open need not wait for that, but its first change must, or it would escape its quota.
+  void begin_learning(FileId file);
+  Task<> finish_learning(FileId file);
   Task<> learn_of_new(FileId file, FileId directory, bool has_a_name);
   Quotas& quotas() { return quotas_; }
+  // Whether the quotas leave room for a new file of so many blocks. It always counts.
+  Task<Status> check_room_in(FileId directory, uint64_t blocks);
   // The control socket's command. It changes the caps that are named, and answers with both.
   Task<Result<Json>> limit(Json request);
   // Likewise for a directory's quota. It answers with that, and with what is used.
@@ -29,6 +34,7 @@ class CapWatch {
 
  private:
   Task<> look_around();
+  Task<> learn_and_tell(FileId file);
   Task<> learn_of_a_directorys_change();
   Task<> inherit(FileId file, std::optional<Caps>& caps);
 
@@ -39,6 +45,8 @@ class CapWatch {
   std::map<FileId, uint64_t> requests_seen_;
   // These outlast a close, or each opening would bring a new burst and lose the debt.
   std::map<FileId, std::shared_ptr<Activity::Meter>> lately_capped_;
+  std::map<FileId, std::shared_ptr<Signal>> being_learnt_;
+  TaskGroup learners_;
   bool stopping_ = false;
   Signal stop_requested_;
 };

@@ -79,12 +79,16 @@ Task<Result<DirectoryPolicies::Directory>> DirectoryPolicies::read(Volume& volum
 }
 
 Task<Result<Inherited>> DirectoryPolicies::of(Volume& volume, FileId file, FileId made_in) {
+  CO_ASSIGN(const bool is_worth_a_walk, co_await has_any(volume));
+  if (!is_worth_a_walk || file == root_directory) co_return Inherited{};
+  CO_ASSIGN(const FileId parent, co_await volume.parent(file));
+  co_return co_await within(volume, parent == root_directory ? made_in : parent);
+}
+
+Task<Result<Inherited>> DirectoryPolicies::within(Volume& volume, FileId next) {
   Inherited inherited;
   CO_ASSIGN(const bool is_worth_a_walk, co_await has_any(volume));
-  if (!is_worth_a_walk || file == root_directory) co_return inherited;
-  CO_ASSIGN(FileId next, co_await volume.parent(file));
-  if (next == root_directory) next = made_in;
-  for (size_t depth = 0; depth < max_depth; ++depth) {
+  for (size_t depth = 0; is_worth_a_walk && depth < max_depth; ++depth) {
     CO_ASSIGN(const Directory directory, co_await read(volume, next));
     inherited.caps = with_inherited(inherited.caps, directory.caps);
     if (directory.quota != 0) inherited.quotas.push_back({next, directory.quota});

@@ -30,6 +30,7 @@ class DirectoryPolicies {
 
   // A file with no name counts as lying in `made_in`.
   Task<Result<Inherited>> of(Volume& volume, FileId file, FileId made_in = root_directory);
+  Task<Result<Inherited>> within(Volume& volume, FileId next);  // for any file in that directory
   void forget_all();
   void forget_old();
 

@@ -36,7 +36,8 @@ class ImageQueue {
   //   if (lane.is_turn_over()) co_await lane.renew_turn();
   class Lane {
    public:
-    Lane(Runtime& runtime, Limiter& limiter) : runtime_(runtime), limiter_(limiter) {}
+    Lane(Runtime& runtime, Limiter& limiter, uint64_t& memory_of_all_lanes)
+        : runtime_(runtime), limiter_(limiter), memory_of_all_lanes_(memory_of_all_lanes) {}
     ~Lane() { ATSFS_ASSERT(running_.commands == 0 && running_.bytes == 0); }
 
     bool may_start(Debt debt) const { return has_room() && time_to_pay(debt) == 0s; }
@@ -45,6 +46,10 @@ class ImageQueue {
     // For a ring that is to stop or to move.
     void wake() { room_.notify_all(), woken_.notify_all(); }
     Signal& woken() { return woken_; }
+
+    // Its thread has other busy images, which fill the gaps between large batches. One guest is no
+    // crowd, however deep. See journal/crowds.md.
+    bool is_in_a_crowd() const;
 
     auto take_turn() { return turn_.acquire(); }  // the rings get theirs in order
     bool is_turn_over() const;
@@ -70,6 +75,7 @@ class ImageQueue {
 
     Runtime& runtime_;
     Limiter& limiter_;
+    uint64_t& memory_of_all_lanes_;
     Semaphore turn_{runtime_};
     Signal room_{runtime_}, woken_{runtime_};
     Load running_;

@@ -78,13 +78,14 @@ std::optional<ThreadId> best_worker(const CpuByThread& cpu, Threads usable) {
 
 ThreadId place_queue(const QueueLoad& queue, const CpuByThread& cpu, Threads usable) {
   const std::optional<ThreadId> best = best_worker(cpu, usable);
-  if (!best) return the_core;
+  if (!best || (queue.is_a_ring && queue.is_idle())) return queue.fallback();
   const double core = cpu[the_core.value];
   if (queue.thread == the_core) {
     const bool must_leave = queue.now >= busy_queue || (core > busy_core && queue.now > 0);
     return must_leave ? *best : the_core;
   }
-  if (queue.lately < quiet_queue && core + queue.lately < quiet_core) return the_core;
+  if (!queue.is_a_ring && queue.lately < quiet_queue && core + queue.lately < quiet_core)
+    return the_core;
   if (!usable[queue.thread.value]) return *best;
   // By a margin, or noise would have two queues change places for ever.
   const double others = cpu[queue.thread.value] - queue.lately;
@@ -100,6 +101,8 @@ void QueueLoad::update(ThreadLoad measured, Duration elapsed) {
 }
 
 bool QueueLoad::is_idle() const { return lately < idle_queue; }
+
+bool QueueLoad::is_a_quiet_ring() const { return is_a_ring && lately < quiet_queue; }
 
 void MountLoad::update(ThreadLoad measured, Duration elapsed) {
   const bool is_rising =

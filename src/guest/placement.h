@@ -21,10 +21,13 @@ struct QueueLoad {
 
   void update(ThreadLoad measured, Duration elapsed);
   bool is_idle() const;
+  bool is_a_quiet_ring() const;
+  ThreadId fallback() const { return is_a_ring ? thread : the_core; }  // if no worker is of use
 
   ThreadId thread;
-  double now = 0;     // ThreadLoad::cpu
-  double lately = 0;  // its recent peak, which fades
+  double now = 0;          // ThreadLoad::cpu
+  double lately = 0;       // its recent peak, which fades
+  bool is_a_ring = false;  // so it is always on a worker
 };
 
 struct MountReaders {

@@ -46,6 +46,14 @@ TEST(Placement, UnevenWorkersAreLevelledAndNearlyEvenOnesLeftAlone) {
   EXPECT_THAT(threads_for({{{1}, 0.3}, {{1}, 0.32}, {{2}, 0.28}}, 0b110), ElementsAre(1, 1, 2));
 }
 
+TEST(Placement, BusyRingsSpreadOutAndNoRingGoesToTheCore) {
+  auto ring = [](double load) { return QueueLoad{.thread = {1}, .now = load, .is_a_ring = true}; };
+  const std::vector<int> threads = threads_for(std::vector(16, ring(0.1)), every_worker);
+  for (int worker = 1; worker <= 8; ++worker) EXPECT_EQ(std::ranges::count(threads, worker), 2);
+  EXPECT_THAT(threads_for({ring(0), ring(0.001), ring(0.5)}, every_worker), ElementsAre(1, 2, 1));
+  EXPECT_THAT(threads_for({ring(0.001), ring(0.5)}, 0), ElementsAre(1, 1));
+}
+
 MountReaders readers_for(ThreadLoad load, Threads usable = every_worker) {
   return place({}, {.lately = load}, max_workers, usable).mount;
 }

@@ -46,6 +46,13 @@ Task<Status> add_files_beneath(Volume& volume, FileId top, std::set<FileId>& fil
 
 }  // namespace
 
+Task<Error> leaves_no_room(Volume& volume, Quota quota) {
+  const Result<std::string> path = co_await volume.path_of(quota.directory);
+  co_return Error{Code::no_space,
+                  fmt::format("the quota of {} on {}/ leaves no room; see 'atsfs quota'",
+                              format_size(quota.bytes), path.value_or("?"))};
+}
+
 void Quotas::assign(FileId file, const std::vector<Quota>& quotas) {
   directories_.erase(file);
   for (const Quota& quota : quotas) {
@@ -105,9 +112,7 @@ Task<Status> Quotas::wait_for_room_in(FileId directory, uint64_t blocks) {
   CO_ASSIGN(const uint64_t room, Result<uint64_t>(account.room));
   if (room >= blocks) co_return ok();
   const std::shared_ptr<Volume> volume = volume_();
-  const Result<std::string> path = co_await volume->path_of(directory);
-  co_return fail(Code::no_space, "the quota of {} on {}/ leaves no room; see 'atsfs quota'",
-                 format_size(account.limit * block_bytes), path.value_or("?"));
+  co_return fail(co_await leaves_no_room(*volume, {directory, account.limit * block_bytes}));
 }
 
 void Quotas::begin_count(FileId directory, Account& account) {

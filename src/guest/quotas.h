@@ -18,6 +18,8 @@
 
 namespace atsfs {
 
+Task<Error> leaves_no_room(Volume& volume, Quota quota);
+
 class Quotas final : public GrowthGate {
  public:
   using PresentVolume = std::function<std::shared_ptr<Volume>()>;

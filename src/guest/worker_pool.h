@@ -3,7 +3,8 @@
 // core's unless a function says otherwise. See journal/worker-pool.md.
 //
 // Invariants:
-// - It has one timer, which is not set while the mount is quiet and every queue idle on the core.
+// - It has one timer, which is not set while the mount is quiet and every queue idle on the core,
+//   or quiet if it is a ring.
 // - No client is sent to a worker that cannot have a session, but by next_in_turn().
 #pragma once
 
@@ -21,7 +22,7 @@ namespace atsfs {
 
 class WorkerPool {
  public:
-  // A client that is on one thread at a time, and begins on the core.
+  // A client that is on one thread at a time, and begins on the core unless it is a ring.
   class Queue {
    public:
     virtual void move_to(ThreadId thread) = 0;  // without waiting, and it may decline
@@ -33,6 +34,7 @@ class WorkerPool {
    private:
     friend WorkerPool;
     LoadMeter meter_;
+    Instant burst_began_;  // of a ring, and its thread's
   };
 
   // The client whose requests come to whichever thread reads them. The core does, to begin with.
@@ -50,26 +52,32 @@ class WorkerPool {
   };
   using CanUse = std::function<bool(ThreadId)>;  // see Volume::can_use()
 
-  // One for each session, as far as this machine has cores for them.
-  static size_t default_count(size_t sessions);
+  static size_t default_count();  // for this machine
 
   WorkerPool(EventLoop& core, size_t count, Use use, CanUse can_use);
   // It may have no client left, and nothing may be running on its threads.
   ~WorkerPool();
 
-  // It then uses the first so many of those that have a session.
-  void use_at_most(size_t workers) { most_in_use_ = workers; }
+  // What a thread has given to an io_uring is completed by that thread.
+  void tie_loops_to_their_threads() { are_loops_tied_ = true; }
+  std::vector<EventLoop*> loops_that_may_change_threads() {
+    return are_loops_tied_ ? std::vector<EventLoop*>() : loops();
+  }
 
   size_t count() const { return count_; }
   EventLoop& loop(ThreadId thread);  // the core's too, and from any thread
-  std::vector<EventLoop*> loops();   // of the workers, in order
-  // For work that may block, and so must keep off the core: each worker in turn. A host that has
-  // none gets a thread for this, which has no session.
+  uint64_t& memory_of_lanes(ThreadId thread) { return of_lanes_[thread.value].bytes; }  // its own
+  std::vector<EventLoop*> loops();  // of the workers, in order
+  // For work that may block, and so must keep off the core: each of the first workers in turn. A
+  // host that has none gets a thread for this, which has no session.
   ThreadId next_in_turn();
 
   // On the thread `here`, as the queue takes a request: a flood must be seen before its answers.
   // A request on the core makes it a client, until it has long been idle there or is removed.
   void note_request(Queue& queue, ThreadId here, uint64_t bytes);
+  // A ring is never on the core, and is a client until it is removed.
+  void add_ring(Queue& ring);
+  void note_rings_request(Queue& ring, ThreadId here, uint64_t bytes);  // on that thread
   void remove(Queue& queue) { queues_.erase(&queue); }
 
   void add(Mount& mount);
@@ -87,6 +95,7 @@ class WorkerPool {
   };
 
   void start_thread();
+  void watch_queues();
   void rebalance_by(Instant time);
   void measure_queues_after(Duration delay);
   void rebalance();
@@ -100,10 +109,11 @@ class WorkerPool {
   const size_t count_;
   const Use use_;
   const CanUse can_use_;
-  size_t most_in_use_ = count_;
   size_t turns_ = 0;
+  bool are_loops_tied_ = false;
 
   std::map<Queue*, QueueLoad> queues_;
+  std::atomic<bool> are_queues_watched_ = false;
   Instant queues_measured_, queues_due_ = Instant::max();
 
   Mount* mount_ = nullptr;
@@ -111,6 +121,13 @@ class WorkerPool {
   Instant mount_measured_;
   std::array<LoadMeter, max_threads> mount_meters_;  // by thread
 
+  struct alignas(64) Memory {
+    uint64_t bytes = 0;
+  };
+  std::array<Memory, max_threads> of_lanes_;
+
+  const std::shared_ptr<WorkerPool> self_{this,
+                                          [](WorkerPool*) {}};  // for calls that may come late
   TimerId timer_;
   Instant timer_due_ = Instant::max();
   std::deque<Worker> workers_;

@@ -49,6 +49,19 @@ TEST_F(WorkerPoolTest, AQuietMountSetsNoTimer) {
   EXPECT_TRUE(is_asleep());
 }
 
+TEST_F(WorkerPoolTest, ARingIsWatchedOnlyWhileItIsBusy) {
+  without_session_ = thread_ = pool_.next_in_turn();
+  pool_.add_ring(*this);
+  for (int request = 0; request < 100; ++request) pool_.note_rings_request(*this, thread_, 4 * KiB);
+  EXPECT_TRUE(is_asleep());
+  ASSERT_TRUE(eventually([&] {
+    for (int request = 0; request < 20; ++request) pool_.note_rings_request(*this, thread_, MiB);
+    return thread_ != without_session_;
+  }));
+  EXPECT_TRUE(eventually([&] { return is_asleep(); }));
+  EXPECT_NE(thread_, the_core);
+}
+
 TEST_F(WorkerPoolTest, BothClientsGetWorkersAndGiveThemBackAndThenItSleeps) {
   ASSERT_TRUE(eventually([&] {
     pool_.note_request(*this, thread_, MiB);
@@ -58,18 +71,6 @@ TEST_F(WorkerPoolTest, BothClientsGetWorkersAndGiveThemBackAndThenItSleeps) {
   EXPECT_TRUE(eventually([&] { return is_asleep(); }));
   EXPECT_EQ(thread_, the_core);
   EXPECT_EQ(readers_, MountReaders{});
-}
-
-TEST_F(WorkerPoolTest, TheOneWorkerThatThereAreCoresForFollowsTheSessions) {
-  pool_.use_at_most(1);
-  for (const ThreadId expected : {ThreadId{1}, ThreadId{2}}) {
-    ASSERT_TRUE(eventually([&] {
-      for (int request = 0; request < 10; ++request) pool_.note_mount_request(the_core, MiB, 20ms);
-      return readers_.threads[expected.value];
-    }));
-    EXPECT_EQ(readers_.threads, Threads().set(the_core.value).set(expected.value));
-    without_session_ = expected;
-  }
 }
 
 }  // namespace

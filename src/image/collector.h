@@ -23,6 +23,10 @@ struct CollectorsTurn {
 // that is slow or stuck ends in ENOSPC, at which QEMU pauses, and not in EAGAIN.
 void promise_space(ImageContext& context, TidyQueue::Job& job);
 
+// The collection is over, but for closing snapshots that still have heirs. It needs no lease.
+Task<bool> awaits_only_heirs(ImageContext& context, const FileRecords& records,
+                             const RootPage& root, const TidyQueue::Job& job);
+
 // One turn at a file whose root says `collection_due`.
 Task<Result<Tidied>> collect(Image& image, TidyTurn& turn, Freeing& freeing, TidyQueue::Job& job,
                              FreeingPace::Step step, CollectorsTurn kind);

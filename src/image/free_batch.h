@@ -25,6 +25,7 @@ struct Freeing {
   FreeingPace pace;
   std::list<FreeBatch*> batches;
   RegionIndex last_visited;
+  std::set<FileId> asking_for_space;  // clones that are being flattened
 };
 
 class FreeBatch {

@@ -2,6 +2,8 @@
 
 #include "base/hooks.h"
 #include "image/collector.h"
+#include "image/flattener.h"
+#include "image/heirs.h"
 
 namespace atsfs {
 namespace {
@@ -11,7 +13,8 @@ namespace {
 constexpr uint32_t turns_that_give_way = 3;
 
 uint64_t blocks_to_free(const RootPage& root, bool is_deleted, const TidyQueue::Job& job) {
-  return root.discarded_blocks + (is_deleted ? root.live_blocks : job.garbage_blocks);
+  const bool goes_whole = is_deleted && job.next_heirs.empty();
+  return root.discarded_blocks + (goes_whole ? root.live_blocks : job.garbage_blocks);
 }
 
 Task<Status> free_discarded(Content& content, Discarded discarded, HeldRegion& region) {
@@ -21,6 +24,7 @@ Task<Status> free_discarded(Content& content, Discarded discarded, HeldRegion& r
 // A turn would only make the readers' host wait, and every view start again.
 bool awaits_readers(ImageContext& context, const FileRecords& records, const RootPage& root) {
   return records.is_linked() && !has_blocks_to_discard_or_free(root) &&
+         !(root.is_flattening && root.has_origin()) &&
          context.registry.has_ended(records.lease.writer) &&
          find_other_reader(records.lease, context.registry, context.session.self()) &&
          guard("no_drop_under_a_reader_lease");
@@ -36,6 +40,7 @@ struct Turn {
 
   Task<Result<Tidied>> tidy(TidyTurn::Kind kind);
   Task<Result<Tidied>> collect_garbage(CollectorsTurn kind, Tidied of_discards);
+  Task<Result<Tidied>> flatten_clone(bool is_brief, Tidied of_the_rest);
   Task<Result<std::vector<Discarded>>> hide_batch(size_t limit, TidyTurn::Release release);
   Task<Status> free_briefly(TidyTurn::Release release);
   Task<Status> free_large_batch();
@@ -45,10 +50,20 @@ struct Turn {
 
 Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
   const std::shared_ptr<Content> content = image.content();
-  const bool orphan = kind == TidyTurn::Kind::orphan;
+  bool is_kept = false;  // deleted, but some clone's origin
+  if (kind == TidyTurn::Kind::orphan) {
+    CO_ASSIGN(const Pass pass, tidy_turn.step());
+    CO_ASSIGN(const Estate estate, co_await review_estate(image.context(), *pass, job));
+    count_pending_blocks(image, job);
+    if (estate == Estate::unsearched) co_return Tidied::more;
+    if (estate == Estate::kept_whole) co_return Tidied::later;
+    is_kept = estate == Estate::kept;
+    if (is_kept) reached("deleted_template_was_kept");
+  }
+  const bool orphan = kind == TidyTurn::Kind::orphan && !is_kept;
   if (orphan || !content->root().collection_due) job.garbage_blocks = 0;
   if (orphan || content->root().discarded_blocks > 0) job.promises_space_until.reset();
-  {
+  if (!is_kept) {
     CO_ASSIGN(Pass pass, tidy_turn.step());
     const Status cleared = co_await (orphan ? pass->discard_everything() : pass->scrub());
     // Frees must not wait for space. The file's next change scrubs it.
@@ -82,7 +97,21 @@ Task<Result<Tidied>> Turn::tidy(TidyTurn::Kind kind) {
     outcome = co_await collect_garbage(collectors, *outcome);
   }
   job.wanted = job.wanted_in_pass;
+  if (kind != TidyTurn::Kind::orphan && content->root().is_flattening && outcome)
+    outcome = co_await flatten_clone(kind == TidyTurn::Kind::background, *outcome);
   co_return outcome;
+}
+
+// It takes space, and so promises none.
+Task<Result<Tidied>> Turn::flatten_clone(bool is_brief, Tidied of_the_rest) {
+  if (of_the_rest == Tidied::more) co_return Tidied::more;
+  if (of_the_rest != Tidied::blocked) job.promises_space_until = 0s;
+  const Result<Tidied> outcome =
+      co_await flatten(image, tidy_turn, freeing, job, std::move(step), is_brief);
+  if (outcome == Tidied::more) job.beats_of_rest = 0;
+  const bool has_nothing_to_add =
+      outcome == Tidied::done || (outcome == Tidied::later && of_the_rest == Tidied::blocked);
+  co_return has_nothing_to_add ? of_the_rest : outcome;
 }
 
 Task<Result<Tidied>> Turn::collect_garbage(CollectorsTurn kind, Tidied of_discards) {
@@ -155,7 +184,10 @@ Task<Result<Tidied>> Turn::remove_orphan() {
     if (guard("index_blocks_freed_in_new_tenure")) CO_TRY(co_await tidy_turn.renew());
     CO_ASSIGN(outcome, co_await commit_frees(index_blocks));
   }
-  if (outcome == Tidied::done) CO_TRY(co_await tidy_turn.destroy());
+  if (outcome != Tidied::done) co_return outcome;
+  const CloneOrigin origin = image.lease_holder().lease().record().origin;
+  CO_TRY(co_await tidy_turn.destroy());
+  note_heir_is_gone(image.context(), origin);
   co_return outcome;
 }
 
@@ -212,6 +244,7 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
                                TidyQueue::Job& job) {
   HostSession& session = image->context().session;
   bool awaits_release = false;
+  CO_TRY(co_await look_for_heirs(image->context(), freeing.pace, image->id(), job));
   if (!image->is_writer()) {
     // Most files that a sweep brings need nothing, and their leases are wanted elsewhere.
     CO_ASSIGN(FileRecords records, co_await read_file(session, image->id()));
@@ -229,6 +262,8 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
       reached("collection_awaits_readers");
       co_return Tidied::later;
     }
+    if (co_await awaits_only_heirs(image->context(), records, root.page, job))
+      co_return Tidied::later;
   }
   auto is_in_the_wrong_line = [&] {
     count_pending_blocks(*image, job);
@@ -251,7 +286,7 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
     outcome = fail(kind.error());
   }
   // Nobody else wants a deleted file, so its lease and its map are kept between turns.
-  if (kind == TidyTurn::Kind::orphan && outcome) co_return outcome;
+  if (kind == TidyTurn::Kind::orphan && outcome && outcome != Tidied::later) co_return outcome;
   CO_TRY(co_await tidy_turn.end());
   co_return outcome;
 }

@@ -13,7 +13,7 @@ enum class Tidied {
   done,
   more,     // it can go on at once
   blocked,  // by regions or a lease that other hosts have
-  later,    // only a collection is left, which can get no space back for now
+  later,    // what is left can get no space back for now
 };
 
 // Brings the job's count up to date, if this host has the file's map.

@@ -73,7 +73,9 @@ bool Image::is_writer() const {
 }
 
 bool Image::holds_nothing() const {
-  return lease_holder_.state() == ImageState::unleased && !lease_holder_.lease().is_in_doubt();
+  const Lease& lease = lease_holder_.lease();
+  return lease_holder_.state() == ImageState::unleased && !lease.is_in_doubt() &&
+         !lease.awaits_its_mending();
 }
 
 std::optional<Pass> Image::try_read() {
@@ -166,14 +168,14 @@ Tenure Image::latest_possible_writer() const {
   return is_anothers ? lease.tenure : lease_holder_.written_in();
 }
 
-Task<Status> Image::refresh() {
+Task<Status> Image::refresh(const EarlierRound* earlier) {
   CO_TRY(co_await session_.confirmed());
   if (lease_holder_.lease().is_held()) CO_TRY(co_await session_.vouch_for(session_.moment()));
   for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
     const Status readable = co_await lease_holder_.await_reading();
     if (lease_holder_.is_directory()) co_return fail(Code::is_directory, "a directory");
     if (!readable || !lease_holder_.is_viewed()) co_return readable;
-    CO_ASSIGN(const bool is_shown, co_await views_.refresh());
+    CO_ASSIGN(const bool is_shown, co_await views_.refresh(std::exchange(earlier, nullptr)));
     if (is_shown) co_return ok();
   }
   co_return fail(lease_is_changing());

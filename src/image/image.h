@@ -55,7 +55,7 @@ class Image : public std::enable_shared_from_this<Image> {
   Task<Status> set_access(User& user, Access access);
   Task<Status> publish();
   // For an open: what follows sees every close on another host (P10).
-  Task<Status> refresh();
+  Task<Status> refresh(const EarlierRound* earlier = nullptr);
   // A guest that has this token, and no lease, is to be refused.
   bool has_moved_on(const Token& token, const View& view) const;
   Task<Result<bool>> has_overtaken(Token token);

@@ -53,21 +53,35 @@ size_t Images::open_count() const {
   return std::ranges::count_if(images_, [](auto& entry) { return entry.second->has_users(); });
 }
 
-Task<Result<std::unique_ptr<Handle>>> Images::open(FileId file) {
+Images::Mark Images::mark(FileId file) const {
+  const std::shared_ptr<Image> image = find(file);
+  return {file, image, image ? image->views().stamp() : 0};
+}
+
+Task<Result<std::unique_ptr<Handle>>> Images::open(const Mark& mark, const Look& look) {
+  const EarlierRound earlier{look, mark.stamp};
+  const EarlierRound* const usable = mark.image.lock() == find(mark.file) ? &earlier : nullptr;
+  co_return co_await open(mark.file, usable);
+}
+
+Task<Result<std::unique_ptr<Handle>>> Images::open(FileId file, const EarlierRound* earlier) {
   if (file.index.value >= context_.geometry().files) co_return fail(file_is_gone());
   std::shared_ptr<Image> image = get(file);
-  CO_TRY(co_await image->refresh());
+  CO_TRY(co_await image->refresh(earlier));
   auto handle = std::make_unique<Handle>(image);
   handle->note_lease();
   co_return handle;
+}
+
+Task<Result<std::unique_ptr<Handle>>> Images::create_quickly(std::optional<FileId>* likely) {
+  return create_among(first_spare_, std::exchange(spare_records_, {}), likely);
 }
 
 Task<Result<std::unique_ptr<Handle>>> Images::create() {
   HostSession& session = context_.session;
   const uint32_t files = context_.geometry().files;
   const Duration deadline = context_.deadline(session.patience());
-  CO_ASSIGN(auto from_spares,
-            co_await create_among(first_spare_, std::exchange(spare_records_, {})));
+  CO_ASSIGN(auto from_spares, co_await create_quickly());
   if (from_spares) co_return from_spares;
   // As for blocks, the table is full only if no deletion was under way before it was read.
   for (bool more_to_come = true;;) {
@@ -97,7 +111,8 @@ Task<Result<std::unique_ptr<Handle>>> Images::create() {
 }
 
 // Null if none of them is to be had.
-Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, Bytes table) {
+Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, Bytes table,
+                                                           std::optional<FileId>* likely) {
   const Geometry& geometry = context_.geometry();
   const auto count = uint32_t(table.size() / (2 * sector_bytes));
   for (uint32_t step = 0; step < count; ++step) {
@@ -112,6 +127,7 @@ Task<Result<std::unique_ptr<Handle>>> Images::create_among(FileIndex first, Byte
     // An Image that exists already is another create of ours.
     const FileId file{index, lease->record.generation + 1};
     if (images_.contains(file)) continue;
+    if (likely && !*likely) *likely = file;
     auto handle = std::make_unique<Handle>(get(file));
     CO_ASSIGN(bool won,
               co_await handle->image().create(handle->user(), sector_at(table, 2 * step)));

@@ -18,7 +18,19 @@ class Images {
   size_t open_count() const;
   std::vector<std::shared_ptr<Content>> with_unrecorded_times() const;
 
-  Task<Result<std::unique_ptr<Handle>>> open(FileId file);
+  // Where a file stood on this host as a round was sent for it: see EarlierRound.
+  struct Mark {
+    FileId file;
+    std::weak_ptr<Image> image;
+    uint64_t stamp = 0;
+  };
+  Mark mark(FileId file) const;
+
+  Task<Result<std::unique_ptr<Handle>>> open(FileId file, const EarlierRound* earlier = nullptr);
+  Task<Result<std::unique_ptr<Handle>>> open(const Mark& mark, const Look& look);
+  // Like create(), but it only tries what the last one left, and gives null if that is taken.
+  // Before its first wait it says which file it is trying for.
+  Task<Result<std::unique_ptr<Handle>>> create_quickly(std::optional<FileId>* likely = nullptr);
   // An orphan with no inode yet, held by the handle.
   Task<Result<std::unique_ptr<Handle>>> create();
 
@@ -30,7 +42,8 @@ class Images {
  private:
   Task<> heed_notices();
   Task<Status> record_roots();
-  Task<Result<std::unique_ptr<Handle>>> create_among(FileIndex first, Bytes table);
+  Task<Result<std::unique_ptr<Handle>>> create_among(FileIndex first, Bytes table,
+                                                     std::optional<FileId>* likely = nullptr);
 
   ImageContext& context_;
   std::map<FileId, std::shared_ptr<Image>> images_;

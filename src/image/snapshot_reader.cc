@@ -39,11 +39,10 @@ void add_changed_pages(Changes& changes, LogicalBlock logical, ChangedPages page
 }
 
 // Those in which `sight` has data, from the one that holds byte `from` of the file on.
-PageMask data_pages(const Versions& versions, const Sight& sight, LogicalBlock logical,
-                    uint64_t from) {
+PageMask data_pages(SnapshotView& view, const Sight& sight, LogicalBlock logical, uint64_t from) {
   const uint32_t first = (std::max(from, offset_of(logical)) - offset_of(logical)) / page_bytes;
   PageMask pages;
-  for (const PageSource& source : resolve(versions, sight, {first, pages_per_block})) {
+  for (const PageSource& source : view.sources(sight, logical, {first, pages_per_block})) {
     if (source.kind == PageSource::Kind::block) pages = pages | PageMask::of(source.pages);
   }
   return pages;
@@ -53,7 +52,7 @@ PageMask data_pages(const Versions& versions, const Sight& sight, LogicalBlock l
 
 Attributes attributes_of(const SnapshotView& view, const SnapshotRow& row) {
   // Too little would make tar and cp skip data.
-  const uint64_t blocks = std::min<uint64_t>(view.root().live_blocks, block_after(row.size).value);
+  const uint64_t blocks = std::min(blocks_to_show(view.root()), block_after(row.size).value);
   return {.id = view.root().file,
           .ownership = view.records().inode.ownership,
           .size = row.size,
@@ -94,6 +93,7 @@ class SnapshotReader::Look {
   bool is_full() const { return seen_.size() >= most_blocks_in_a_look; }
 
   Task<Result<bool>> is_same_in(Look later) const {
+    if (view->root().origin != later.view->root().origin) co_return false;  // which may have gone
     for (const auto& [logical, earlier] : seen_) {
       CO_ASSIGN(const Versions found, co_await later.versions(logical));
       if (found != earlier) co_return false;
@@ -106,8 +106,8 @@ class SnapshotReader::Look {
     for (; !is_full(); ++logical) {
       if (for_data) logical = view->skip_holes(logical);
       if (logical >= block_after(own.row.size)) break;
-      CO_ASSIGN(const Versions found, co_await versions(logical));
-      if (sees_a_block(found, own.sight) == for_data) co_return std::pair(logical, true);
+      CO_TRY(co_await versions(logical));
+      if (view->shows_a_block(own.sight, logical) == for_data) co_return std::pair(logical, true);
     }
     co_return std::pair(logical, false);
   }
@@ -124,10 +124,12 @@ class SnapshotReader::Look {
           std::min(view->skip_unchanged(logical), view->skip_holes(std::max(logical, beyond)));
       if (logical >= block_after(size)) break;
       CO_ASSIGN(const Versions all, co_await versions(logical));
-      if (all.empty()) continue;
+      const bool has_origin = view->root().has_origin();
+      if (all.empty() && !has_origin) continue;
       ChangedPages pages;
-      if (other) pages = changes_between(all, other->sight, own.sight, false);
-      if (logical >= beyond) pages.all = pages.all | data_pages(all, own.sight, logical, base_size);
+      if (other) pages = changes_between(all, other->sight, own.sight, has_origin);
+      if (logical >= beyond)
+        pages.all = pages.all | data_pages(*view, own.sight, logical, base_size);
       add_changed_pages(found, logical, pages, size);
     }
     found.end = std::min(size, offset_of(logical));
@@ -231,8 +233,9 @@ Task<Result<uint64_t>> SnapshotReader::read_in(Look& look, uint64_t offset, Buff
 }
 
 Task<Status> SnapshotReader::read_piece(Look& look, uint64_t offset, Buffers into) {
-  CO_ASSIGN(const Versions versions, co_await look.versions(block_at(offset)));
-  auto sources = resolve(versions, look.own.sight, PageRun::around(offset, total_bytes(into)));
+  CO_TRY(co_await look.versions(block_at(offset)));
+  auto sources = look.view->sources(look.own.sight, block_at(offset),
+                                    PageRun::around(offset, total_bytes(into)));
   auto read = [this](Block block, uint64_t at, Buffers part) { return io_.read(block, at, part); };
   co_return co_await read_scattered(context_.session.runtime(), std::move(sources), offset, into,
                                     read);

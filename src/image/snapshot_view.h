@@ -28,6 +28,13 @@ class SnapshotView {
   }
   // A walk that calls this for each MiB does not keep the thread.
   Task<Result<Versions>> versions(LogicalBlock logical);
+  // These include a clone's origin. They follow versions(), with no wait between.
+  std::vector<PageSource> sources(const Sight& sight, LogicalBlock logical, PageRun pages) {
+    return map_.loaded_sources(sight, logical, pages);
+  }
+  bool shows_a_block(const Sight& sight, LogicalBlock logical) {
+    return map_.shows_a_block(sight, logical);
+  }
 
  private:
   Runtime& runtime_;

@@ -35,6 +35,8 @@ Task<> Tidier::run() {
     std::vector<std::pair<Duration, FileId>> due;
     for (auto& [file, job] : queue_.jobs()) {
       if (job.running || places(job.is_large()) == 0) continue;
+      if (!job.next_heirs.empty() && context_.notices.is_heard_of(file))
+        job.not_before = std::min(job.not_before, now + session_.beat_interval() / 4);
       if (job.not_before > now) {
         rest = std::min(rest, std::max<Duration>(job.not_before - now, 1ms));
       } else {

@@ -45,7 +45,10 @@ struct User {
   // Letting it write again would put what it remembers over a newer file. A guest's ticket decides
   // that in place of what it has seen.
   bool is_superseded() const {
-    const bool has_let_go = token.has_let_go && guard("source_lets_go_for_good");
+    // A TPM lets go before its migration can no longer fail.
+    const bool may_return =
+        token.program == Program::tpm && token.guest.credential.kind == Credential::Kind::ticket;
+    const bool has_let_go = token.has_let_go && !may_return && guard("source_lets_go_for_good");
     const bool expects_writers = token.guest.credential.is_a_guests() ||
                                  (token.takes_turns && guard("lock_holder_is_not_superseded"));
     return has_let_go || (token.stage == Stage::superseded && !expects_writers);

@@ -60,12 +60,14 @@ Task<Result<std::optional<View>>> Views::get() {
                  source_->has_records ? basis.tenure : lease_holder_.written_in()};
 }
 
-Task<Result<bool>> Views::load() {
+Task<Result<bool>> Views::load(const EarlierRound* earlier) {
   if (!lease_holder_.is_viewed()) co_return false;
+  if (earlier && earlier->stamp != stamp() && guard("overtaken_round_loads_no_view"))
+    earlier = nullptr;
   const uint64_t ticket = ++tickets_;
   const Instant began = session_.runtime().now();
   const uint64_t moves = lease_holder_.moves();
-  Look look(session_, context_.sightings);
+  Look look = earlier ? earlier->look : Look(session_, context_.sightings);
   look.expect_file(id_.index);
   look.expect_root(id_.index);
   CO_ASSIGN(FileRecords records, co_await look.file(id_));
@@ -97,7 +99,7 @@ Task<Result<bool>> Views::load() {
   // Else a load that began later has been shown already, and has all that this one has.
   if (ticket > shown_) {
     lease_holder_.show_view(root, records.lease);
-    if (changes) lease_holder_.content()->map()->unpublished().add(*changes);
+    if (changes) lease_holder_.content()->add_unpublished(*changes, journal);
     source_ = std::make_shared<Source>(journal, ticket, changes && !changes->empty());
     shown_ = ticket;
     moves_when_shown_ = moves;
@@ -117,7 +119,7 @@ Task<Result<bool>> Views::catch_up() {
   CO_ASSIGN(const auto changes, co_await journal.read_on());
   if (!changes || ends_too_soon(journal, *changes, content->root())) co_return co_await load();
   reached("view_caught_up");
-  content->map()->unpublished().add(*changes);
+  content->add_unpublished(*changes, journal);
   if (source == source_)
     source_ = std::make_shared<Source>(journal, ticket, source->has_records || !changes->empty());
   co_return true;
@@ -136,6 +138,7 @@ Task<Result<bool>> Views::is_still_true(const View& view, Writers writers) {
       view.basis.reuse_count == now.lease.reuse_count && (!is_behind || may_be_behind);
   // The next attempt finds out whether it is gone, or has become this host's orphan.
   bool is_true = now.is_linked() && (holds || !guard("reader_checks_reuse_count"));
+  is_true &= !view.content->peer_promises().is_outdated();
   const bool depends_on_the_writer =
       has_journals_blocks && guard("journals_blocks_end_with_the_writer");
   if (is_true && depends_on_the_writer) {

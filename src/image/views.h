@@ -19,6 +19,13 @@ struct View {
   Tenure written_in;    // by the root page, or by the writer's journal
 };
 
+// Reads that were sent within the same call. A load may use them if the stamp has not moved since,
+// for it is then as if that load had begun with them.
+struct EarlierRound {
+  const Look& look;
+  uint64_t stamp;
+};
+
 class Views {
  public:
   Views(ImageContext& context, FileId id, LeaseHolder& lease_holder);
@@ -33,7 +40,9 @@ class Views {
   enum class Writers { must_be_the_same, may_have_changed };
   Task<Result<bool>> is_still_true(const View& view, Writers writers);
   // Loads a view that has every close on another host (P10). False if a lease came between.
-  Task<Result<bool>> refresh() { return load(); }
+  Task<Result<bool>> refresh(const EarlierRound* earlier = nullptr) { return load(earlier); }
+  // It rises as each load begins, and with each change of the lease here.
+  uint64_t stamp() const { return tickets_ + lease_holder_.moves(); }
 
  private:
   // The journal of the writer that had the file when the present view was loaded.
@@ -43,7 +52,7 @@ class Views {
     bool has_records = false;
   };
 
-  Task<Result<bool>> load();
+  Task<Result<bool>> load(const EarlierRound* earlier = nullptr);
   Task<Result<bool>> catch_up();
 
   ImageContext& context_;

@@ -27,12 +27,20 @@ std::string name_of(Feature feature) {
       return "settings_note";
     case Feature::filled_journals:
       return "filled_journals";
+    case Feature::clones:
+      return "clones";
+    case Feature::early_answer:
+      return "early_answer";
     case Feature::policies:
       return "policies";
     case Feature::status_pages:
       return "status_pages";
     case Feature::mending:
       return "mending";
+    case Feature::dated_rights:
+      return "dated_rights";
+    case Feature::large_fleets:
+      return "large_fleets";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }
@@ -49,12 +57,16 @@ Features Features::released() {
            Feature::stale_guests,
            Feature::tickets,
            Feature::snapshots,
+           Feature::clones,
            Feature::initiator_names,
            Feature::settings_note,
            Feature::filled_journals,
            Feature::status_pages,
            Feature::policies,
            Feature::mending,
+           Feature::dated_rights,
+           Feature::large_fleets,
+           Feature::early_answer,
        }) {
     all = all | of(feature);
   }

@@ -22,9 +22,13 @@ enum class Feature : uint8_t {
   initiator_names = 11,  // a slot says which iSCSI name its host was given, and at which ports
   settings_note = 12,    // every program keeps the note of the settings, which dates the copy too
   filled_journals = 13,  // a slot says how far its journal has a page in every place
+  clones = 14,           // a file may begin as a snapshot of another, which is its origin
   policies = 15,         // a file may be protected, and a directory may have a quota and limits
   status_pages = 16,     // each host publishes a page of status
+  early_answer = 17,     // a journal may promise a first write whose data is still on its way
   mending = 18,          // a host may mend a damaged record while others run
+  large_fleets = 19,     // a silent host may be suspended, and a slot says how many keys fit
+  dated_rights = 20,     // an xattr record says when its file last got another owner or mode
   for_tests = 31,        // adds nothing, and only a build with test hooks can know it
 };
 

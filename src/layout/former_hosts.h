@@ -7,6 +7,7 @@
 #include "layout/marks.h"
 #include "layout/slot.h"
 #include "layout/status_page.h"
+#include "layout/superblock.h"
 
 namespace atsfs {
 
@@ -14,10 +15,25 @@ inline constexpr uint64_t former_hosts = 112;
 inline constexpr Sector former_host_table{format_mark_address.value - former_hosts};
 static_assert(status_page_table.value + most_slots <= former_host_table.value);
 
-// A version that does not know the feature has not said which name it had.
+// A command that joins has this and a random number for its name, which says nothing of its
+// machine.
+inline constexpr std::string_view commands_name_prefix = "atsfs-tool-";
+
+// A host that did not use the feature has not said which name it had. A joiner has yet to hear.
+inline bool records_its_name(const SlotRecord& slot) {
+  const Features features = slot.is_joining ? slot.known_features : slot.features_in_use;
+  return features.has(Feature::initiator_names);
+}
+
 inline bool may_have_left_a_name(const SlotRecord& slot) {
-  return slot.state == SlotState::recovered &&
-         (slot.initiator != 0 || !slot.known_features.has(Feature::initiator_names));
+  return slot.state == SlotState::recovered && (slot.initiator != 0 || !records_its_name(slot));
+}
+
+// The last byte of Superblock::reserved, on a volume that was formatted with the feature on.
+inline constexpr uint8_t names_were_always_recorded = 2;
+
+inline bool has_always_recorded_names(const Superblock& superblock) {
+  return superblock.reserved.back() == names_were_always_recorded;
 }
 
 }  // namespace atsfs

@@ -22,6 +22,8 @@ inline constexpr size_t regions_wanted_at_once = 48;
 enum class SlotState : uint8_t { empty, live, fencing, recovered, left };
 // `stuck` is no longer written.
 enum class TakeoverReason : uint8_t { stale, evicted, restarted, stuck };
+// A silent host may lose its keys and yet stay live. See cluster/suspension.h.
+enum class Suspension : uint8_t { refused, allowed, begun, drained, over };
 
 // A host asks all the others about a damaged page. See mend/roll_call.h.
 struct MendingCall {
@@ -114,6 +116,9 @@ struct SlotRecord {
   // With Feature::initiator_names, the two fields of an Initiator (device/device.h).
   uint64_t initiator = 0, ports = 0;
   bool is_forgotten = false;  // with Feature::policies: it has ended, and is no longer listed
+  // With Feature::large_fleets.
+  Suspension suspension = Suspension::refused;
+  uint16_t key_limit = 0;  // the LUN has refused a key while it held so many; 0 if it never has
 
   static void fields(auto& codec, auto& self) {
     codec(self.state, self.number, self.key, self.machine_id, self.joined, self.beat_at, self.beats,
@@ -126,12 +131,17 @@ struct SlotRecord {
     codec(self.is_forgotten);
     codec(self.bulletin.call, self.bulletin.answer);
     codec(self.bulletin.offered);
+    codec(self.suspension, self.key_limit);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&
            geometry.has_slot(recoverer) && reason <= TakeoverReason::stuck &&
            name.size() <= max_host_name_bytes && version.size() <= max_version_bytes &&
-           bulletin.wanted.size() <= max_wanted_regions;
+           bulletin.wanted.size() <= max_wanted_regions && suspension <= Suspension::over;
+  }
+  bool is_suspended() const {
+    return state == SlotState::live &&
+           (suspension == Suspension::begun || suspension == Suspension::drained);
   }
   bool is_reusable() const { return state != SlotState::live && state != SlotState::fencing; }
 };

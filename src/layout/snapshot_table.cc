@@ -36,6 +36,10 @@ const SnapshotRow* SnapshotTable::find(std::string_view name) const {
   return found == snapshots.end() || name.empty() ? nullptr : &*found;
 }
 
+bool SnapshotTable::has(SnapshotState state) const {
+  return std::ranges::count(snapshots, state, &SnapshotRow::state) > 0;
+}
+
 bool SnapshotTable::fits(size_t more_branches) const {
   Bytes scratch(page_bytes - envelope_bytes - more_branches * sizeof(Branch));
   Encoder encoder(scratch);

@@ -13,6 +13,7 @@ namespace atsfs {
 
 inline constexpr size_t max_snapshots = 64;
 inline constexpr size_t max_snapshot_name_bytes = 63;
+inline constexpr int max_clone_depth = 8;
 inline constexpr Epoch last_epoch{UINT32_MAX - 1};
 
 // Random bits that stand for one command. The snapshots of a group share them.
@@ -69,6 +70,10 @@ struct SnapshotTable {
 
   // Null if there is none. A closing snapshot has no name.
   const SnapshotRow* find(std::string_view name) const;
+  bool has(SnapshotState state) const;
+  bool may_have_clones() const {
+    return has(SnapshotState::clonable) || has(SnapshotState::closing);
+  }
   // Whether it fits in its page, with room to spare for so many rollbacks.
   bool fits(size_t more_branches = 0) const;
 };

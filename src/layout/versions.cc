@@ -61,12 +61,12 @@ const Version* newest_seen(const Versions& versions, const Sight& sight) {
   return found == versions.end() ? nullptr : &*found;
 }
 
-bool sees_a_block(const Versions& versions, const Sight& sight) {
+bool sees_a_block(const Versions& versions, const Sight& sight, bool lies_on_a_block) {
   const auto decisive = std::ranges::find_if(versions, [&](const Version& version) {
     return sight.has(version.epoch) &&
            (version.entry.is_live() || version.mask == PageMask::whole());
   });
-  return decisive != versions.end() && decisive->entry.is_live();
+  return decisive == versions.end() ? lies_on_a_block : decisive->entry.is_live();
 }
 
 std::vector<PageSource> resolve(const Versions& versions, const Sight& sight, PageRun pages) {

@@ -25,8 +25,9 @@ using Versions = std::vector<Version>;  // newest first
 // Null if it sees none.
 const Version* newest_seen(const Versions& versions, const Sight& sight);
 
-// Whether it sees a live block, with any mask, that no newer MiB of zeros hides.
-bool sees_a_block(const Versions& versions, const Sight& sight);
+// Whether it sees a live block, with any mask, that no newer MiB of zeros hides. In a clone, all
+// versions may lie on a block of the origin's.
+bool sees_a_block(const Versions& versions, const Sight& sight, bool lies_on_a_block = false);
 
 // Where a run of pages comes from.
 struct PageSource {
@@ -39,6 +40,7 @@ struct PageSource {
   PageRun pages;
   Kind kind;
   Block block{};
+  uint32_t zeros_from = block_bytes;  // the byte of the MiB at which a clone's origin ends
 };
 
 // Takes each page from the newest version that has it and that `sight` sees. In order of pages.

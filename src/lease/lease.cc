@@ -1,6 +1,7 @@
 #include "lease/lease.h"
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 #include "lease/successor.h"
 
 namespace atsfs {
@@ -188,22 +189,43 @@ void Lease::note_writers_end(LeaseRecord& lease) const {
       lease, guard("takeover_counts_as_release") ? successor_wait_after_takeover : 0s, context_);
 }
 
+// A release that rested on an outdated copy could not have won, so this host would still tell a
+// mender that it holds the lease. This one outranks every copy, and is never sent.
+static void disown_damaged(HostSession& session, Sector address, const LeaseRecord& kept) {
+  DamageWatch* const watch = session.damage_watch();
+  if (!watch || !guard("damaged_lease_is_disowned")) return;
+  SectorBytes bytes;
+  encode(kept, session.geometry(), address, {UINT64_MAX, session.self()}, bytes);
+  watch->end(address, watch->begin(address, bytes), {});
+}
+
 // Takes out of the record whatever it shows of this host beyond `keep`.
 template <typename Also>
 Task<Status> Lease::withdraw(Standing keep, Also also) {
   ATSFS_ASSERT(!keep.writer || standing_.writer);
   const SlotIndex slot = session_.self().slot;
-  Status status = co_await claim_.update([&](LeaseRecord& next) {
+  auto decide = [&](LeaseRecord& next) {
     if (!is_generation(next, file_)) return Decision::leave;
     const bool unmark = !keep.reader && std::exchange(next.readers[slot.value], 0) != 0;
     if (!is_ours(next)) return unmark ? Decision::write : Decision::leave;
     also(next);
+    // Also in a lease that was mended as held after its writer had become a reader.
+    if (keep.reader && !keep.writer &&
+        (standing_.writer || guard("reader_stays_in_a_mended_lease")))
+      next.readers[slot.value] = reader_mark(session_.self().number);
     if (!keep.writer) next.writer = {};
     next.background = keep.writer && keep.background;
     return Decision::write;
-  });
+  };
+  const Status status = co_await claim_.update(decide);
   // Nobody can take a damaged lease, so there is nothing more to give back.
   if (!failed_with(status, Code::damaged)) CO_TRY(status);
+  if (!status) {
+    LeaseRecord kept = claim_.record();
+    decide(kept);
+    disown_damaged(session_, context_.geometry().lease(file_.index), kept);
+    awaits_its_mending_ = session_.damage_watch() && guard("mended_lease_is_released_again");
+  }
   standing_ = keep;
   are_tickets_in_doubt_ &= keep.writer;
   co_return ok();
@@ -212,12 +234,10 @@ Task<Status> Lease::withdraw(Standing keep, Also also) {
 Task<Status> Lease::release(bool tidy_due, bool stay_reader, bool has_root, Amendment tickets) {
   ATSFS_ASSERT(standing_.writer);
   co_return co_await withdraw({.reader = stay_reader}, [=, this](LeaseRecord& next) {
-    const Incarnation self = session_.self();
     if (next.awaits_release) keep_for_successor(next, successor_wait, context_);
     if (!next.background) tickets(next);
     next.tidy_due = tidy_due;
     next.has_root |= has_root;
-    if (stay_reader) next.readers[self.slot.value] = reader_mark(self.number);
   });
 }
 
@@ -229,10 +249,19 @@ Task<Status> Lease::unshare() {
 Task<Status> Lease::end_doubt() {
   Status loaded = co_await claim_.load();
   if (!failed_with(loaded, Code::damaged)) CO_TRY(loaded);
+  awaits_its_mending_ |= !loaded && session_.damage_watch();
   if (loaded) CO_TRY(co_await withdraw(standing_, [](LeaseRecord&) {}));
   in_doubt_ = false;
   context_.tidy_queue.add(file_);  // a create that won has left an orphan
   co_return ok();
+}
+
+Task<> Lease::doubt_if_mended() {
+  const Sector address = context_.geometry().lease(file_.index);
+  SectorBytes bytes;
+  const Status read = co_await session_.read(address, bytes, Lane::metadata);
+  if (read && is_record_of(bytes, context_.geometry(), address))
+    in_doubt_ |= std::exchange(awaits_its_mending_, false);
 }
 
 Task<Status> Lease::destroy() {
@@ -322,8 +351,8 @@ Task<Status> Lease::name_successor(Incarnation successor, bool with_release) {
     if (replaces && may_have_arrived_unseen(next, context_)) {
       return fail(
           Code::busy,
-          "{} is named, and the guest may have moved there without writing yet; end its old "
-          "QEMU on {}, or use --cancel if that migration failed",
+          "{} is the successor, and the guest may have moved there without writing yet; end its "
+          "old QEMU on {}, or use --cancel if that migration failed",
           context_.registry.name_of(named), context_.registry.name_of(next.writer));
     }
     if (successor) {

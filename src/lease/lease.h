@@ -50,6 +50,9 @@ class Lease {
   Task<Status> unshare();
   // Takes out of the record whatever a failed claim has put there.
   Task<Status> end_doubt();
+  // It was given up while damaged, and a mender may have heard before then that it was held.
+  bool awaits_its_mending() const { return awaits_its_mending_; }
+  Task<> doubt_if_mended();  // which does not wait for that
   Task<Status> destroy();
 
   // For a writer that already had the lease when it was asked for outright.
@@ -99,6 +102,7 @@ class Lease {
   Claim<LeaseRecord> claim_;
   Standing standing_;
   bool in_doubt_ = false;
+  bool awaits_its_mending_ = false;
   bool root_is_recorded_ = false;
   bool are_tickets_in_doubt_ = false;
   Tenure tenure_;

@@ -16,6 +16,7 @@ enum class Program : uint8_t {
   qemu_tool,       // qemu-io, qemu-nbd or qemu-storage-daemon
   guest,           // a system emulator that was started afresh
   incoming_guest,  // with -incoming: it is a migration's target, or once was
+  tpm,             // swtpm, as the guest of the file of its state: see fuse/guest_tickets.h
 };
 
 constexpr bool runs_a_guest(Program program) { return program >= Program::guest; }

@@ -33,6 +33,8 @@ class TidyQueue {
     // Set only while a collection is all that is left.
     std::optional<Duration> promises_space_until;
     uint32_t beats_of_rest = 0;
+    std::map<Epoch, FileIndex> next_heirs;  // of each closing snapshot: see image/heirs.h
+    LogicalBlock flattened_to;              // see image/flattener.h
 
     // Large jobs take minutes, and wait in a line of their own.
     bool is_large() const { return pending_blocks > 256; }

@@ -173,8 +173,7 @@ std::optional<Token> load_token(const SavedToken& saved) {
   Decoder decoder(bytes);
   decoder(token);
   const bool is_known = is_all_zeros(decoder.rest()) && token.stage <= Stage::superseded &&
-                        token.access <= Access::exclusive &&
-                        token.program <= Program::incoming_guest &&
+                        token.access <= Access::exclusive && token.program <= Program::tpm &&
                         token.guest.credential.kind <= Credential::Kind::pair;
   return is_known ? std::optional(token) : std::nullopt;
 }

@@ -28,6 +28,7 @@ Program program_at(std::string_view path) {
   const std::string_view name = name_in(path);
   if (name.starts_with("qemu-system-") || name == "qemu-kvm" || name == "kvm")
     return Program::guest;
+  if (name == "swtpm") return Program::tpm;
   if (name == "qemu-img") return Program::qemu_img;
   const bool is_a_tool = name == "qemu-io" || name == "qemu-nbd" || name == "qemu-storage-daemon";
   return is_a_tool ? Program::qemu_tool : Program::other;
@@ -141,7 +142,7 @@ Task<Program> Programs::look_at(pid_t thread, uid_t user, Evidence evidence) {
     return int(evidence == Evidence::executable ? program_in(directory) : guest_in(directory));
   });
   // Any other number says that the child was killed.
-  co_return answer && *answer <= int(Program::incoming_guest) ? Program(*answer) : Program::unknown;
+  co_return answer && *answer <= int(Program::tpm) ? Program(*answer) : Program::unknown;
 }
 
 Task<std::optional<int>> Programs::ask(pid_t thread, uid_t user, std::function<int(int)> question) {

@@ -66,9 +66,11 @@ Task<> RequestServer::serve(Transport::socket socket) {
   loop_.cancel(timer);
 
   if (!error) {
-    text = co_await protocol_.answer(text);
+    const Answer answer = co_await protocol_.answer(text);
+    const std::array<asio::const_buffer, 2> parts{asio::buffer(answer.text),
+                                                  asio::buffer(answer.data)};
     timer = loop_.schedule(longest_transfer, give_up);
-    co_await completion([&](auto done) { asio::async_write(socket, asio::buffer(text), done); });
+    co_await completion([&](auto done) { asio::async_write(socket, parts, done); });
     loop_.cancel(timer);
   }
   clients_.erase(&socket);

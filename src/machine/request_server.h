@@ -17,9 +17,13 @@ class RequestServer {
  public:
   using Transport = asio::generic::stream_protocol;
 
+  struct Answer {
+    std::string text;
+    std::vector<uint8_t> data{};  // follows it
+  };
   struct Protocol {
     std::string end_of_request;
-    std::function<Task<std::string>(std::string request)> answer;
+    std::function<Task<Answer>(std::string request)> answer;
     std::function<bool(int socket)> admits = [](int) { return true; };
   };
 

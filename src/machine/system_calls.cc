@@ -37,10 +37,10 @@ Call read_call(const char* path) {
 
 // A thread of io_uring shows the call in which it was made, but no instruction.
 Task<bool> is_in(Runtime& runtime, pid_t thread, std::vector<uint64_t> numbers, size_t argument,
-                 uint64_t value) {
+                 std::optional<uint64_t> value) {
   const std::function<int()> look = [=, path = fmt::format("/proc/{}/syscall", thread)] {
     const Call call = read_call(path.c_str());
-    return std::ranges::count(numbers, call[0]) > 0 && call[1 + argument] == value &&
+    return std::ranges::count(numbers, call[0]) > 0 && (!value || call[1 + argument] == value) &&
            call.back() != 0;
   };
   co_return co_await ask_a_child(runtime, patience, look) == 1;
@@ -54,6 +54,13 @@ Task<bool> is_in_ftruncate(Runtime& runtime, pid_t thread, uint64_t size) {
 
 Task<bool> is_in_pwrite(Runtime& runtime, pid_t thread, uint64_t offset) {
   return is_in(runtime, thread, {SYS_pwrite64, SYS_pwritev, SYS_pwritev2}, 3, offset);
+}
+
+Task<bool> is_in_synchronous_write(Runtime& runtime, pid_t thread) {
+  return is_in(runtime, thread,
+               {SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_sendfile,
+                SYS_splice, SYS_copy_file_range},
+               0, std::nullopt);
 }
 
 }  // namespace atsfs

@@ -12,5 +12,6 @@ namespace atsfs {
 Task<bool> is_in_ftruncate(Runtime& runtime, pid_t thread, uint64_t size);
 // pwrite or pwritev, which unlike an asynchronous write can be told to repeat itself.
 Task<bool> is_in_pwrite(Runtime& runtime, pid_t thread, uint64_t offset);
+Task<bool> is_in_synchronous_write(Runtime& runtime, pid_t thread);
 
 }  // namespace atsfs

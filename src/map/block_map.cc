@@ -1,6 +1,7 @@
 #include "map/block_map.h"
 
 #include "base/hooks.h"
+#include "map/origin.h"
 
 namespace atsfs {
 namespace {
@@ -37,6 +38,12 @@ LogicalBlock BlockMap::skip_absent_pages(LogicalBlock first) const {
   return std::min(first, logical_end);
 }
 
+LogicalBlock BlockMap::skip_blank_pages(LogicalBlock first) const {
+  if (is_direct(first)) return first;
+  if (first >= logical_end) return logical_end;
+  return std::clamp(first_logical(leaves_.skip_blank(leaf_of(first))), first, logical_end);
+}
+
 LogicalBlock BlockMap::skip_absent_wide_leaves(LogicalBlock first) const {
   LogicalBlock nearest = logical_end;
   for (Plane plane{1}; plane.value <= root_.planes && nearest > first; ++plane) {
@@ -45,7 +52,17 @@ LogicalBlock BlockMap::skip_absent_wide_leaves(LogicalBlock first) const {
   return nearest;
 }
 
+LogicalBlock BlockMap::next_leaf_after(LogicalBlock logical) const {
+  return std::min({skip_absent_pages(page_end(logical)),
+                   skip_absent_wide_leaves(wide_leaf_end(logical)),
+                   origin_ ? origin_->next_leaf_after(logical) : logical_end});
+}
+
 bool BlockMap::is_loaded(LogicalBlock logical) const {
+  return is_own_loaded(logical) && (!origin_ || origin_->is_loaded(logical));
+}
+
+bool BlockMap::is_own_loaded(LogicalBlock logical) const {
   for (Plane plane; plane.value <= root_.planes; ++plane) {
     if (!is_loaded(plane, logical)) return false;
   }
@@ -88,8 +105,31 @@ Task<Status> BlockMap::load_index(Lane lane) {
 }
 
 Task<Status> BlockMap::load(LogicalBlock logical, Lane lane) {
+  return origin_ ? load_with_origin(logical, lane) : load_own(logical, lane);
+}
+
+Task<Status> BlockMap::load_with_origin(LogicalBlock logical, Lane lane) {
+  const std::shared_ptr<Origin> origin = origin_;  // a flattening may end meanwhile
+  const auto pin = commons_.pinned.insert(logical);
+  Status status;
+  if (!is_own_loaded(logical) && !origin->is_loaded(logical)) {
+    TaskGroup both(commons_.session.runtime());
+    both.spawn(load_own(logical, lane));
+    both.spawn(origin->load(logical, lane));
+    status = co_await both.join();
+  }
+  // The origin's pages are pinned only while they are being loaded, so they come last.
+  while (status && !is_loaded(logical)) {
+    status = co_await load_own(logical, lane);
+    if (status) status = co_await origin->load(logical, lane);
+  }
+  commons_.pinned.erase(pin);
+  co_return status;
+}
+
+Task<Status> BlockMap::load_own(LogicalBlock logical, Lane lane) {
   // The file can gain its first plane during the wait.
-  while (!is_loaded(logical)) {
+  while (!is_own_loaded(logical)) {
     CO_TRY(co_await load_index(lane));
     CO_TRY(
         co_await (root_.planes == 0 ? load({}, logical, lane) : load_every_plane(logical, lane)));
@@ -118,9 +158,16 @@ void BlockMap::make_room_to_change(Plane plane, LogicalBlock logical) {
   const bool is_cached = plane == Plane{}
                              ? is_direct(logical) || leaves_.is_cached(leaf_of(logical))
                              : wide_.is_cached(plane, logical);
-  if (is_cached) return;
+  if (!is_cached) make_room_beside(logical);
+}
+
+void BlockMap::make_room_beside(LogicalBlock logical) {
   const auto pin = commons_.pinned.insert(logical);
-  commons_.cache.make_room(page_bytes);
+  if (origin_ && origin_->is_open()) {
+    origin_->map().make_room_beside(logical);
+  } else {
+    commons_.cache.make_room(page_bytes);
+  }
   commons_.pinned.erase(pin);
 }
 

@@ -16,6 +16,8 @@
 
 namespace atsfs {
 
+class Origin;
+
 class BlockMap {
  public:
   BlockMap(HostSession& session, MapCache& cache, const ChosenPage<RootPage>& root);
@@ -27,13 +29,18 @@ class BlockMap {
   // For the fields that need no journal record, because losing the change costs only some work.
   RootPage& amend_root();
 
+  // Null unless the file is a clone. A replay does without.
+  const std::shared_ptr<Origin>& origin() const { return origin_; }
+
   Epochs& epochs() { return epochs_; }
   // Loads the table of snapshots and the planes' headers.
   Task<Status> load_index(Lane lane = Lane::metadata);
 
   // Loads those, and then the pages of every plane at `logical`, and their neighbours, all at once.
+  // These two include the origin's.
   Task<Status> load(LogicalBlock logical, Lane lane = Lane::metadata);
   bool is_loaded(LogicalBlock logical) const;
+  bool is_own_loaded(LogicalBlock logical) const;
   // Loads that of one plane only.
   Task<Status> load(Plane plane, LogicalBlock logical, Lane lane = Lane::metadata);
   bool is_loaded(Plane plane, LogicalBlock logical) const;
@@ -45,6 +52,8 @@ class BlockMap {
   std::span<const MapEntry> entries(LogicalBlock first);
   // `first`, or the start of plane 0's next page that exists, or logical_end.
   LogicalBlock skip_absent_pages(LogicalBlock first) const;
+  // Likewise, but it also skips the pages that are known to be blank.
+  LogicalBlock skip_blank_pages(LogicalBlock first) const;
 
   // Whatever is asked about a wide plane needs the headers, which load() also brings.
   Task<Status> load_headers(Lane lane = Lane::metadata) { return wide_.load_headers(lane); }
@@ -53,6 +62,9 @@ class BlockMap {
   std::optional<WideEntry> wide_entry(ThreadId thread, Plane plane, LogicalBlock logical) {
     return wide_.entry(thread, plane, logical);
   }
+  bool visit_wide_entries(ThreadId thread, LogicalBlock logical, auto visit) {
+    return wide_.visit_entries(thread, logical, visit);
+  }
   WideEntry loaded_entry(Plane plane, LogicalBlock logical);  // on the core, after a load
   // `first`, or the start of the next leaf that exists in that wide plane, or logical_end.
   LogicalBlock skip_absent_leaves(Plane plane, LogicalBlock first) const {
@@ -60,6 +72,8 @@ class BlockMap {
   }
   // The nearest of those, over all wide planes.
   LogicalBlock skip_absent_wide_leaves(LogicalBlock first) const;
+  // Where the next page of any plane begins, the origin's too, or logical_end.
+  LogicalBlock next_leaf_after(LogicalBlock logical) const;
 
   // The file half of a record. Its page must be loaded.
   void apply(const JournalRecord& record) { apply(record, false); }
@@ -82,7 +96,12 @@ class BlockMap {
   std::optional<MapEntry> entry(ThreadId thread, LogicalBlock logical);
   BriefMutex& mutex() { return commons_.mutex; }
 
+  std::shared_ptr<Origin> origin_;  // changes under the lock; a worker never copies it
+
  private:
+  Task<Status> load_own(LogicalBlock logical, Lane lane);
+  Task<Status> load_with_origin(LogicalBlock logical, Lane lane);
+  void make_room_beside(LogicalBlock logical);
   Task<Status> load_every_plane(LogicalBlock logical, Lane lane);
   void make_room_to_change(Plane plane, LogicalBlock logical);
   void apply(const JournalRecord& record, bool in_root);

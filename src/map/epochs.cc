@@ -9,7 +9,7 @@ namespace atsfs {
 
 Epochs::Epochs(MapCommons& commons, const RootPage& root)
     : commons_(commons), root_(root), table_{.file = root.file}, turn_(commons.session.runtime()) {
-  review(root.has_table || root.has_origin() ? State::absent : State::loaded);
+  review(root.has_table ? State::absent : State::loaded);
 }
 
 Task<Status> Epochs::load(Lane lane) {
@@ -18,10 +18,6 @@ Task<Status> Epochs::load(Lane lane) {
     co_return fail(Code::io, "a rollback of this file has failed halfway; try it again");
   }
   if (state_ == State::loaded) co_return ok();
-  // Without its origin, a clone would read as zeros.
-  if (root_.has_origin()) {
-    co_return fail(Code::unsupported, "this atsfs cannot use a clone; install a newer atsfs");
-  }
   review(State::loading);
   Status status = co_await read_table(lane);
   // Our two reads can each have met one of a peer's two writes.
@@ -42,7 +38,8 @@ Task<Status> Epochs::read_table(Lane lane) {
 }
 
 void Epochs::review(State state) {
-  Viewers viewers = Viewers::of(table_, root_.has_origin());
+  Viewers viewers = Viewers::of(table_, has_origin_);
+  if (pinned_) viewers.others.push_back({Sight::of(table_, *pinned_), true});
   if (cut_) viewers.others.push_back({Sight::of(table_, *cut_)});
   if (in_doubt_ && guard("failed_table_keeps_its_viewers")) {
     const Viewers possible = Viewers::of(*in_doubt_, false);
@@ -72,6 +69,17 @@ Epoch Epochs::cut() {
 
 void Epochs::end_cut() {
   cut_.reset();
+  review(state_);
+}
+
+void Epochs::pin(std::optional<Epoch> epoch) {
+  pinned_ = epoch;
+  review(state_);
+}
+
+void Epochs::heed_origin() {
+  has_origin_ = root_.has_origin();
+  if (has_origin_ && !root_.has_table) table_.epoch = {1};  // or that would count as nameless
   review(state_);
 }
 

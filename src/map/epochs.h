@@ -37,6 +37,9 @@ class Epochs {
   Epoch cut();
   void end_cut();
   bool is_cut() const { return cut_.has_value(); }
+  // Until the next call, the snapshot of that epoch counts as clonable.
+  void pin(std::optional<Epoch> epoch);
+  void heed_origin();  // see JournalledMap
   // Writes both copies and raises reuse_count. Only then does table() change.
   Task<Status> write(SnapshotTable next);
   // False if the disk's copies may differ from table(). A holder that finds it so must write
@@ -59,7 +62,8 @@ class Epochs {
   StoredAs stored_;
   bool is_settled_ = true;
   std::optional<SnapshotTable> in_doubt_;  // what a failed write may have left
-  std::optional<Epoch> cut_;
+  std::optional<Epoch> cut_, pinned_;
+  bool has_origin_ = root_.has_origin();
   Epoch after_last_cut_;
   Viewers viewers_;
   Epoch first_private_;

@@ -26,14 +26,17 @@ Claim<XattrRecord> claim_of_the_mark(ImageContext& context) {
   return {context.session, xattr_address(context.geometry(), root_directory.index, mark)};
 }
 
+Status too_full() {
+  return fail(Code::no_space,
+              "the volume is too full, and its last {}% are kept for writes; delete something, "
+              "or grow it",
+              percent_kept);
+}
+
 Task<Status> wait_for_headroom(ImageContext& context, uint64_t blocks, Duration wait) {
   const Status fits =
       co_await context.pool.wait_until_free(blocks + kept_blocks(context), context.deadline(wait));
-  if (!failed_with(fits, Code::no_space)) co_return fits;
-  co_return fail(Code::no_space,
-                 "the volume is too full, and its last {}% are kept for writes; delete something, "
-                 "or grow it",
-                 percent_kept);
+  co_return failed_with(fits, Code::no_space) ? too_full() : fits;
 }
 
 bool is_far_from_the_end(ImageContext& context, uint64_t blocks) {
@@ -57,7 +60,7 @@ Task<Result<uint64_t>> count_holes(Runtime& runtime, JournalledMap& map, Logical
        logical = map.skip_holes(logical + 1)) {
     if (logical.value % least_blocks_in_a_step == 0) co_await runtime.yield();
     CO_TRY(co_await map.load(logical));
-    holes -= sees_a_block(map.loaded_versions(logical), map.epochs().images_sight());
+    holes -= map.shows_a_block(map.epochs().images_sight(), logical);
   }
   co_return holes;
 }
@@ -73,6 +76,10 @@ Task<Status> check_reservation(ImageContext& context, Content& file, uint64_t be
 }  // namespace
 
 // The mark only protects space, so a snapshot goes on without it if its sector is full or damaged.
+Status check_headroom(ImageContext& context, uint64_t blocks) {
+  return is_far_from_the_end(context, blocks) ? ok() : too_full();
+}
+
 Task<Status> make_room_for_snapshots(ImageContext& context, uint64_t blocks) {
   CO_TRY(co_await wait_for_headroom(context, blocks, snapshots_wait_for_frees));
   Claim<XattrRecord> claim = claim_of_the_mark(context);

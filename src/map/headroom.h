@@ -10,6 +10,8 @@
 
 namespace atsfs {
 
+// For work in the background, which tries again later. It does not wait for frees.
+Status check_headroom(ImageContext& context, uint64_t blocks);
 // For snapshots whose tables take so many blocks.
 Task<Status> make_room_for_snapshots(ImageContext& context, uint64_t blocks);
 // Content::reserve() for fallocate. A guest's write of zeros is a write, and does not come here.

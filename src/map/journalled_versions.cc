@@ -1,6 +1,7 @@
 // The steps of a JournalledMap that need Feature::snapshots.
 #include "base/hooks.h"
-#include "map/journalled_map.h"
+#include "map/origin.h"
+#include "map/snapshots.h"
 
 namespace atsfs {
 namespace {
@@ -10,15 +11,26 @@ namespace {
 bool visit_versions(JournalledMap& map, ThreadId thread, LogicalBlock logical, MapEntry base,
                     auto visit) {
   const Unpublished& unpublished = map.unpublished();
-  for (Plane plane = std::max(Plane{map.root().planes}, unpublished.last_plane()); plane != Plane{};
-       --plane.value) {
-    std::optional<WideEntry> wide = map.wide_entry(thread, plane, logical);
-    if (!wide) return false;
-    if (plane <= unpublished.last_plane()) wide = unpublished.over(plane, logical, *wide);
-    if (wide->epoch != Epoch{}) visit(Version{*wide, plane});
+  if (unpublished.last_plane() == Plane{}) {
+    if (!map.visit_wide_entries(thread, logical, visit)) return false;
+  } else {
+    for (Plane plane = std::max(Plane{map.root().planes}, unpublished.last_plane());
+         plane != Plane{}; --plane.value) {
+      std::optional<WideEntry> wide = map.wide_entry(thread, plane, logical);
+      if (!wide) return false;
+      if (plane <= unpublished.last_plane()) wide = unpublished.over(plane, logical, *wide);
+      if (wide->epoch != Epoch{}) visit(*wide, plane);
+    }
   }
-  if (base.is_live()) visit(Version::in_plane_0(base));
+  if (base.is_live()) visit(Version::in_plane_0(base), Plane{});
   return true;
+}
+
+// False if the pool is dry.
+bool add_index_block(JournalledMap& map) {
+  const uint32_t copy = map.root().index_blocks[0] != Block{};
+  return map.commit_with_a_ready_block({.change = Change::add_index_block, .count = copy})
+      .has_value();
 }
 
 }  // namespace
@@ -31,28 +43,28 @@ std::optional<Versions> JournalledMap::versions(ThreadId thread, LogicalBlock lo
 std::optional<std::vector<PageSource>> JournalledMap::sources(ThreadId thread, LogicalBlock logical,
                                                               PageRun pages) {
   const auto lock = lock_for(thread);
-  const std::optional<Versions> found = find_versions(thread, logical);
-  if (!found || !epochs().is_loaded()) return std::nullopt;
-  return resolve(*found, epochs().images_sight(), pages);
+  return find_sources(epochs().images_sight(), thread, logical, pages);
 }
 
-std::optional<Location> JournalledMap::locate_in_versions(ThreadId thread, Intent intent,
-                                                          LogicalBlock logical, PageRun pages) {
+std::optional<Location> JournalledMap::locate_in_versions(const Sight& sight, ThreadId thread,
+                                                          Intent intent, LogicalBlock logical,
+                                                          PageRun pages) {
   using enum Location::Kind;
   const std::optional<MapEntry> base = entry_with_unpublished(thread, logical);
   if (!base || !epochs().is_loaded()) return Location{needs_core};
   // Every request comes here, so it makes no list. A read minds only versions with a page of its
   // own.
-  const Sight& sight = epochs().images_sight();
   const PageMask wanted = PageMask::of(pages);
   std::optional<Version> newest;
-  const bool is_loaded = visit_versions(*this, thread, logical, *base, [&](const Version& version) {
-    if (newest && newest->epoch > version.epoch) return;
-    if (intent == Intent::read && (version.mask & wanted).is_empty()) return;
-    if (sight.has(version.epoch)) newest = version;
-  });
+  const bool is_loaded =
+      visit_versions(*this, thread, logical, *base, [&](const WideEntry& version, Plane plane) {
+        if (newest && newest->epoch > version.epoch) return;
+        if (intent == Intent::read && (version.mask & wanted).is_empty()) return;
+        if (sight.has(version.epoch)) newest = Version{version, plane};
+      });
   if (!is_loaded) return Location{needs_core};
   if (intent == Intent::read) {
+    if (!newest && origin_) return origin_->locate(thread, logical, pages);
     if (newest && !newest->mask.has(pages)) return Location{scattered};
     return newest && newest->entry.is_live() ? Location{block, newest->entry.block()}
                                              : Location{hole};
@@ -65,14 +77,14 @@ std::optional<Location> JournalledMap::locate_in_versions(ThreadId thread, Inten
   if (newest->entry.is_discarded())
     return Location{.kind = discarded, .block = its_block, .plane = newest->plane};
   if (!newest->mask.has(pages)) return Location{lacks_pages, its_block};
-  return overwrite_of(thread, logical, its_block);
+  return overwrite_of(thread, logical, pages, its_block);
 }
 
 std::optional<Versions> JournalledMap::find_versions(ThreadId thread, LogicalBlock logical) {
   const std::optional<MapEntry> base = entry_with_unpublished(thread, logical);
   if (!base) return std::nullopt;
   Versions found;
-  auto add = [&](const Version& version) { found.push_back(version); };
+  auto add = [&](const WideEntry& entry, Plane plane) { found.push_back({entry, plane}); };
   if (!visit_versions(*this, thread, logical, *base, add)) return std::nullopt;
   std::ranges::sort(found, std::greater(), &Version::epoch);
   return found;
@@ -84,31 +96,31 @@ Versions JournalledMap::loaded_versions(LogicalBlock logical) {
   return *std::move(found);
 }
 
-Task<Status> JournalledMap::add_index_blocks() {
+Task<Status> JournalledMap::add_index_blocks(SpaceScout* scout) {
   if (!root().has_index() && !context_.session.has(Feature::snapshots)) {
     co_return fail(Code::unsupported, "this volume has no snapshots; run 'atsfs upgrade'");
   }
   const Duration deadline = context_.deadline(context_.session.patience());
   while (!root().has_index()) {
     CO_TRY(co_await prepare_step());
-    const uint32_t copy = root().index_blocks[0] != Block{};
-    if (root().has_index() ||
-        commit_with_a_ready_block({.change = Change::add_index_block, .count = copy}))
-      continue;
-    CO_TRY(co_await context_.pool.wait_for_block(deadline));
+    if (root().has_index() || add_index_block(*this)) continue;
+    CO_TRY(co_await (scout ? scout->wait_for_block(deadline)
+                           : context_.pool.wait_for_block(deadline)));
   }
   co_return ok();
 }
 
 Task<Status> JournalledMap::add_table() {
-  if (root().has_table) co_return ok();
-  CO_TRY(co_await add_index_blocks());
-  CO_TRY(co_await epochs().write_first_table());
-  {
+  if (!root().has_table) {
+    CO_TRY(co_await add_index_blocks());
+    CO_TRY(co_await epochs().write_first_table());
     std::scoped_lock lock(mutex());
     amend_root().has_table = true;
+  } else if (!epochs().table().snapshots.empty() || epochs().table().epoch > Epoch{1}) {
+    co_return ok();  // a seal has published the root
   }
-  // Or a crash after the first cut could leave versions that no collector knows of.
+  // Or a crash after the first cut could leave versions that no collector knows of. An earlier
+  // attempt may have failed just here.
   co_return co_await checkpoint({shared_from_this()}, Lane::metadata);
 }
 
@@ -117,7 +129,7 @@ Task<Status> JournalledMap::settle_table() {
   if (epochs().is_settled()) CO_TRY(co_await load_index());
   if (!epochs().is_settled()) {
     const auto turn = co_await epochs().take_turn();
-    if (!epochs().is_settled()) CO_TRY(co_await epochs().write(epochs().table()));
+    if (!epochs().is_settled()) CO_TRY(co_await restore_table(*this));
     CO_TRY(co_await load_index());
   }
   if (has_a_nameless_epoch() && !root().collection_due) note_collection_due();
@@ -134,8 +146,11 @@ void JournalledMap::note_collection_due() {
 }
 
 Result<std::optional<Plane>> JournalledMap::make_room_for_a_version(LogicalBlock logical) {
-  ATSFS_ASSERT(root().has_index() && is_loaded(logical));
+  ATSFS_ASSERT((root().has_index() || origin()) && is_own_loaded(logical));
   if (logical >= wide_end) return fail(too_large_for_snapshots());
+  while (!root().has_index()) {  // a clone can lose its index in a repair
+    if (!add_index_block(*this)) return std::nullopt;
+  }
   Plane plane{1};
   while (plane.value <= max_planes && wide_entry(the_core, plane, logical) != WideEntry{}) ++plane;
   if (plane.value > max_planes) {
@@ -166,13 +181,22 @@ Version JournalledMap::open(LogicalBlock logical, const NewVersion& version, Hel
           version.plane};
 }
 
-void JournalledMap::own(LogicalBlock logical, const Version& version, PageRun pages) {
+void JournalledMap::own(LogicalBlock logical, const Version& version, PageRun pages,
+                        Journal::Haste haste) {
   const std::optional<WideEntry> now = wide_entry(the_core, version.plane, logical);
   ATSFS_ASSERT(now && now->epoch == version.epoch && now->entry == version.entry);
   ATSFS_ASSERT(!version.entry.is_discarded());
   JournalRecord record = record_about(Change::own, logical, version);
   record.count = JournalRecord::count_of(pages);
-  commit(record);
+  commit(record, nullptr, haste);
+}
+
+void JournalledMap::record_a_promise(JournalRecord record) {
+  ATSFS_ASSERT(!retired_ && tenure_ != Tenure{} && record.is_about_a_promise());
+  record.file = root().file.index;
+  record.file_tenure = tenure_;
+  last_record_ = context_.journal.append(record);
+  amend_root();  // so that a seal or a release checkpoints, and thereby waits for this record
 }
 
 bool JournalledMap::drop(LogicalBlock logical, const Version& version, HeldRegion* region) {

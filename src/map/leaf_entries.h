@@ -1,7 +1,7 @@
 // The entries of one leaf as they are kept in memory, for each width of plane.
 #pragma once
 
-#include <bitset>
+#include <span>
 #include <vector>
 
 #include "layout/planes.h"
@@ -46,31 +46,34 @@ class WideEntries {
   bool is_empty() const { return present_.empty(); }
   uint32_t bytes() const { return bookkeeping_bytes + present_.capacity() * sizeof(WideEntry); }
 
-  WideEntry at(LogicalBlock logical) const {
+  const WideEntry* find(LogicalBlock logical) const {
     const uint32_t offset = logical.value % wide_leaf_entries;
-    return is_present_[offset] ? present_[count_before(offset)] : WideEntry{};
+    return has(offset) ? &present_[before_[offset]] : nullptr;
+  }
+  WideEntry at(LogicalBlock logical) const {
+    const WideEntry* found = find(logical);
+    return found ? *found : WideEntry{};
   }
   void set(LogicalBlock logical, const WideEntry& entry) {
     const uint32_t offset = logical.value % wide_leaf_entries;
-    const auto place = present_.begin() + count_before(offset);
+    const auto place = present_.begin() + before_[offset];
     if (entry.is_empty()) {
-      if (is_present_[offset]) present_.erase(place);
-    } else if (is_present_[offset]) {
+      if (has(offset)) present_.erase(place);
+    } else if (has(offset)) {
       *place = entry;
     } else {
       present_.insert(place, entry);
     }
-    is_present_[offset] = !entry.is_empty();
+    const int added = !entry.is_empty() - has(offset);
+    for (uint8_t& count : std::span(before_).subspan(offset + 1)) count += added;
   }
 
  private:
-  static constexpr uint32_t bookkeeping_bytes = 192;  // its nodes in a map and in the cache's line
+  static constexpr uint32_t bookkeeping_bytes = 280;  // with its nodes in a map and in the line
 
-  uint32_t count_before(uint32_t offset) const {
-    return (is_present_ << (wide_leaf_entries - offset)).count();
-  }
+  bool has(uint32_t offset) const { return before_[offset] != before_[offset + 1]; }
 
-  std::bitset<wide_leaf_entries> is_present_;
+  std::array<uint8_t, wide_leaf_entries + 1> before_{};  // how many are present below each offset
   std::vector<WideEntry> present_;
 };
 

@@ -9,9 +9,6 @@ namespace {
 
 static_assert(leaves_per_group % run_leaves == 0);
 
-template <typename Entries>
-const Entries no_entries{};
-
 uint32_t offset_in_stretch(LeafIndex leaf) { return leaf.value % leaves_per_stretch; }
 
 }  // namespace
@@ -35,17 +32,19 @@ bool Leaves<Entries>::is_blank(LeafIndex leaf) const {
 }
 
 template <typename Entries>
-const Entries* Leaves<Entries>::find(ThreadId thread, LeafIndex index) {
-  auto found = leaves_.find(index);
-  if (found == leaves_.end()) return is_blank(index) ? &no_entries<Entries> : nullptr;
-  Leaf& leaf = found->second;
-  // The cache's line is the core's, so a worker only marks the leaf.
-  if (thread != the_core) {
-    leaf.was_used_by_a_worker = true;
-  } else if (leaf.in_line) {
-    commons_.cache.send_to_back(*leaf.in_line);
+LeafIndex Leaves<Entries>::skip_blank(LeafIndex leaf) const {
+  while (stretch_of(leaf) < head_.leaf_groups.size()) {
+    if (head_.leaf_groups[stretch_of(leaf)] == 0) {
+      leaf = first_leaf(stretch_of(leaf) + 1);
+    } else if (!head_.has_leaf(leaf)) {
+      leaf = first_of_group(leaf) + leaves_per_group;
+    } else if (!is_cached(leaf) && is_blank(leaf)) {
+      ++leaf;
+    } else {
+      break;
+    }
   }
-  return &leaf.entries;
+  return leaf;
 }
 
 template <typename Entries>
@@ -140,7 +139,7 @@ Entries& Leaves<Entries>::change(LeafIndex index) {
   if (was_blank || leaf.in_line) commons_.cache.hold();
   if (leaf.in_line) commons_.cache.leave_line(*leaf.in_line);
   leaf.in_line.reset();
-  changed_.insert(index);
+  if (!std::exchange(leaf.is_changed, true)) changed_.insert(index);
   return leaf.entries;
 }
 
@@ -152,6 +151,7 @@ Task<> Leaves<Entries>::add_changed_leaves(std::vector<PageWrite>& into) {
   for (LeafIndex index : being_written_) {
     changed_.erase(index);
     Leaf& leaf = leaves_.at(index);
+    leaf.is_changed = false;
     into.push_back(leaf.stored.next_write(commons_.session, leaf.entries.page(head_.file),
                                           head_.leaf_address(index)));
     if (into.size() % pages_between_yields == 0) co_await commons_.session.runtime().yield();
@@ -189,8 +189,8 @@ void Leaves<Entries>::finish_checkpoint(PagesWritten progress) {
   for (LeafIndex index : std::exchange(being_written_, {})) {
     Leaf& leaf = leaves_.at(index);
     leaf.stored.note_write(progress);
-    if (failed) changed_.insert(index);
-    if (changed_.contains(index)) continue;
+    if (failed && !std::exchange(leaf.is_changed, true)) changed_.insert(index);
+    if (leaf.is_changed) continue;
     commons_.cache.end_hold();
     let_evict(index, leaf);
   }

@@ -5,8 +5,10 @@
 // - Workers call only find(). The core holds the lock while it changes what that reads.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "base/brief_mutex.h"
 #include "base/threads.h"
@@ -53,8 +55,21 @@ class Leaves final : LeafOwner {
 
   bool is_loaded(LeafIndex leaf) const { return is_cached(leaf) || is_blank(leaf); }
   bool is_cached(LeafIndex leaf) const { return leaves_.contains(leaf); }
+  // `leaf`, or a later one if all before that are known to have no entry. It needs no load.
+  LeafIndex skip_blank(LeafIndex leaf) const;
   // Null if it has to be loaded. It is valid until the next wait, or while a worker holds the lock.
-  const Entries* find(ThreadId thread, LeafIndex index);
+  [[gnu::always_inline]] const Entries* find(ThreadId thread, LeafIndex index) {
+    auto found = leaves_.find(index);
+    if (found == leaves_.end()) return is_blank(index) ? &no_entries : nullptr;
+    Leaf& leaf = found->second;
+    // The cache's line is the core's, so a worker only marks the leaf.
+    if (thread != the_core) {
+      if (!leaf.was_used_by_a_worker) leaf.was_used_by_a_worker = true;  // workers share its line
+    } else if (leaf.in_line) {
+      commons_.cache.send_to_back(*leaf.in_line);
+    }
+    return &leaf.entries;
+  }
   // Loads the leaf and its neighbours.
   Task<Status> load(LeafIndex leaf, Lane lane);
   // Under the lock. The leaf must be loaded, and have its map blocks.
@@ -74,8 +89,14 @@ class Leaves final : LeafOwner {
     Entries entries;
     StoredAs stored{Page::first_version};
     std::optional<MapCache::Place> in_line;
+    bool is_changed = false;            // as `changed_` says, which is slow to ask
     bool was_used_by_a_worker = false;  // since it last went to the back of the line
   };
+
+  struct Hash {
+    size_t operator()(LeafIndex leaf) const noexcept { return leaf.value; }
+  };
+  static inline const Entries no_entries{};
 
   bool is_blank(LeafIndex leaf) const;
   Task<Status> read_run(LeafIndex first, LeafIndex wanted, Lane lane);
@@ -85,7 +106,7 @@ class Leaves final : LeafOwner {
 
   MapCommons& commons_;
   Page::Head& head_;
-  std::map<LeafIndex, Leaf> leaves_;
+  std::unordered_map<LeafIndex, Leaf, Hash> leaves_;
   // By stretch: leaves that are as their group began. They take no memory.
   std::map<uint32_t, std::bitset<leaves_per_stretch>> blank_;
   std::set<LeafIndex> changed_, being_written_, runs_loading_;

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/buffers.h"
 #include "layout/pages.h"
 
 namespace atsfs {
@@ -33,6 +34,7 @@ struct Location {
   std::optional<Sequence> needed{};
   Plane plane{};              // of a discarded block
   Reservation reservation{};  // for a worker's first write, which the core must then finish
+  Buffers promised{};         // what that must send, if it has been promised
 
   bool is_block() const { return kind == Kind::block; }
   bool lacks_pages() const { return kind == Kind::lacks_pages; }

@@ -31,14 +31,17 @@ bool PatchWindow::has_extra_room() {
   return narrowest + extra_in_flight_ < width_;
 }
 
-// It widens by one with each answer, and narrows at once.
+// It widens by one with each answer that allows more, and narrows at once at a slow one. A quick
+// answer that had few before it, like the first of any burst, shows nothing either way.
 Task<Result<bool>> PatchWindow::measure(Task<Result<bool>> command) {
   const Instant sent = runtime_.now();
   const uint32_t queued = ++in_flight_;
   Result<bool> won = co_await command;
   --in_flight_;
+  const Duration took = std::max<Duration>(runtime_.now() - sent, 1us);
+  const int64_t bearable = queued * longest_queue / took;
+  if (bearable < width_ && took <= longest_queue) co_return won;
   measured_at_ = runtime_.now();
-  const int64_t bearable = queued * longest_queue / std::max<Duration>(measured_at_ - sent, 1us);
   width_ = uint32_t(std::clamp<int64_t>(bearable, narrowest, std::min(width_ + 1, widest)));
   co_return won;
 }

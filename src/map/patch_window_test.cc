@@ -50,6 +50,30 @@ TEST(PatchWindow, KeepsTheQueueShortOnOneThatDoesNot) {
   EXPECT_EQ(most_queued_at(1, 5ms), PatchWindow::narrowest / 2);
 }
 
+TEST(PatchWindow, ASmallBurstLeavesRoomForALargerOne) {
+  VirtualTime time(1);
+  PatchWindow window(time);
+  PatchWindow::Share share(window);
+  QueueingArray array{time, Semaphore(time, 1000), 1ms};
+  for (const int commands : {14, 14, 1}) ASSERT_TRUE(time.run(array.flood(share, commands)));
+  array.most_queued = 0;
+  ASSERT_TRUE(time.run(array.flood(share, 14)));
+  EXPECT_EQ(array.most_queued, 14u);
+}
+
+TEST(PatchWindow, LoneCommandsDoNotKeepItOpen) {
+  VirtualTime time(1);
+  PatchWindow window(time);
+  PatchWindow::Share share(window);
+  QueueingArray array{time, Semaphore(time, 1000), 1ms};
+  ASSERT_TRUE(time.run(array.flood(share, 1000)));
+  array.service = 5ms;
+  for (int command = 0; command < 250; ++command) ASSERT_TRUE(time.run(array.flood(share, 1)));
+  array.most_queued = 0;
+  ASSERT_TRUE(time.run(array.flood(share, 14)));
+  EXPECT_EQ(array.most_queued, PatchWindow::narrowest / 2);
+}
+
 Task<Duration> time_beside_a_stuck_image(Runtime& runtime) {
   PatchWindow window(runtime);
   PatchWindow::Share stuck(window), other(window);

@@ -19,12 +19,13 @@ Task<Status> read_scattered(Runtime& runtime, std::vector<PageSource> sources, u
   for (const PageSource& source : sources) {
     const uint64_t from = std::max(offset, start + source.pages.first * page_bytes);
     const uint64_t to = std::min(end, start + source.pages.end * page_bytes);
-    const Buffers part = slices.emplace_back(slice(into, from - offset, to - from));
-    if (source.kind == PageSource::Kind::block) {
+    const bool is_block = source.kind == PageSource::Kind::block;
+    const uint64_t zeros = is_block ? std::clamp(start + source.zeros_from, from, to) : from;
+    if (from < zeros) {
+      const Buffers part = slices.emplace_back(slice(into, from - offset, zeros - from));
       group.spawn(read(source.block, from, part));
-    } else {
-      fill_with_zeros(part);
     }
+    if (zeros < to) fill_with_zeros(slice(into, zeros - offset, to - zeros));
   }
   co_return co_await group.join();
 }

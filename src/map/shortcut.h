@@ -12,6 +12,7 @@
 // The file's size stays as it is.
 // - A write that it has done is durable, and so are the records that lead to its block.
 // - It does no request without a command, which shows that this host has not been taken over.
+//   For an fsync, that of the write before it will do.
 // - Once recalled it takes nothing more, for good. The core has it back when nobody is inside.
 #pragma once
 
@@ -82,8 +83,9 @@ class Shortcut {
   // It is a block, and not in a part that the volume has gained since this was made.
   bool can_reach(const Location& location) const;
   Task<Served> vouch(ThreadId worker);
-  // For the first block of a write from `begin` to `end`.
-  Task<Location> place(ThreadId worker, uint64_t begin, uint64_t end);
+  Served conclude(ThreadId worker, Served write);
+  // For the first block of a write from `begin` to `end`, with which `from` ends.
+  Task<Location> place(ThreadId worker, uint64_t begin, uint64_t end, Buffers from);
   // Each within one block. The first piece that is not done says so in `served`.
   Task<> read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served,
                     bool& has_asked);

@@ -11,15 +11,6 @@ constexpr uint8_t most_planes_for_a_new_epoch = max_planes - 10;
 
 Epochs& epochs_of(Content& file) { return file.map()->epochs(); }
 
-// Returns with the table loaded, and the same on the disk.
-Task<Result<Semaphore::Permit>> take_turn_at(Content& file) {
-  for (;;) {
-    CO_TRY(co_await file.map()->settle_table());
-    Semaphore::Permit turn = co_await epochs_of(file).take_turn();
-    if (epochs_of(file).is_settled()) co_return turn;
-  }
-}
-
 Result<SnapshotRow> find_snapshot(Content& file, const std::string& name) {
   if (const SnapshotRow* row = epochs_of(file).table().find(name)) return *row;
   return fail(no_such_snapshot(name));
@@ -46,7 +37,7 @@ Status check_may_take(Content& file, const std::string& name) {
 }
 
 Task<Status> prepare_for_a_cut(Content& file) {
-  CO_TRY(co_await file.scrub_when_there_is_space());
+  CO_TRY(co_await file.get_ready_for_a_cut());
   co_return co_await file.map()->add_table();
 }
 
@@ -114,6 +105,24 @@ Status check_all_may_take(std::span<Content* const> files, const std::string& na
 
 }  // namespace
 
+// That also hides a cut which was never sealed, so the root must first ask for its collection.
+Task<Status> restore_table(JournalledMap& map) {
+  Epochs& epochs = map.epochs();
+  if (epochs.current() > epochs.table().epoch) {
+    map.note_collection_due();
+    CO_TRY(co_await JournalledMap::checkpoint({map.shared_from_this()}, Lane::metadata));
+  }
+  co_return co_await epochs.write(epochs.table());
+}
+
+Task<Result<Semaphore::Permit>> take_turn_at(Content& file) {
+  for (;;) {
+    CO_TRY(co_await file.map()->settle_table());
+    Semaphore::Permit turn = co_await epochs_of(file).take_turn();
+    if (epochs_of(file).is_settled()) co_return turn;
+  }
+}
+
 Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request,
                             SnapshotOptions options) {
   CO_TRY(check_snapshot_name(name));
@@ -156,7 +165,7 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   for (Content* file : files) {
     if (sealed) break;
     Epochs& epochs = epochs_of(*file);
-    group.spawn(epochs.is_settled() ? remove_row(*file, name) : epochs.write(epochs.table()));
+    group.spawn(epochs.is_settled() ? remove_row(*file, name) : restore_table(*file->map()));
   }
   (void)co_await group.join();
   co_return sealed;
@@ -170,6 +179,22 @@ Task<Status> remove_snapshot(Content& file, std::string name) {
 Task<Status> undo_snapshot(Content& file, std::string name, RequestId request) {
   CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
   co_return find_made_by(file, name, request) ? co_await remove_row(file, name) : ok();
+}
+
+Task<Status> make_clonable(Content& file, std::string name) {
+  CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
+  CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name));
+  if (row.state == SnapshotState::clonable) co_return ok();
+  // A fill that ended after the checkpoint would make garbage of what clones read from.
+  if (guard("no_fill_begins_under_a_first_clone")) epochs_of(file).pin(row.epoch);
+  if (guard("first_clone_waits_for_fills")) co_await file.outwait_earlier_requests();
+  Status status;
+  if (guard("first_clone_checkpoints")) status = co_await file.publish();
+  SnapshotTable next = epochs_of(file).table();
+  std::ranges::find(next.snapshots, row)->state = SnapshotState::clonable;
+  if (status) status = co_await epochs_of(file).write(std::move(next));
+  epochs_of(file).pin(std::nullopt);
+  co_return status;
 }
 
 Task<Status> roll_back(Content& file, std::string name) {
@@ -196,14 +221,19 @@ Task<Status> roll_back(Content& file, std::string name) {
 }
 
 Task<Result<SnapshotTable>> read_snapshot_table(HostSession& session, FileId file) {
+  CO_ASSIGN(StoredTable stored, co_await read_stored_table(session, file));
+  co_return std::move(stored.table);
+}
+
+Task<Result<StoredTable>> read_stored_table(HostSession& session, FileId file) {
   CO_ASSIGN(const auto root, co_await read_root(session, file, false));
-  if (!root.page.has_table) co_return SnapshotTable{.file = file};
+  if (!root.page.has_table) co_return StoredTable{{.file = file}};
   // Our two reads can each have met one of the holder's two writes.
   for (bool is_last = false;; is_last = true) {
     CO_ASSIGN(const PageCopies copies,
               co_await PageCopies::read(session, root.page.table_address(), 1, Lane::metadata));
     const auto chosen = copies.choose<SnapshotTable>(0, session.geometry(), file);
-    if (chosen) co_return chosen->page;
+    if (chosen) co_return StoredTable{chosen->page, copies.are_equal(0), root.page.origin};
     CO_TRY(co_await read_file(session, file));  // or its blocks are another file's by now
     if (is_last) co_return fail(chosen.error());
   }

@@ -13,10 +13,17 @@ struct SnapshotOptions {
   std::function<std::string(FileId)> name_of;  // for messages
 };
 
+// Undoes a write of the table that may have landed. The caller has the table's turn.
+Task<Status> restore_table(JournalledMap& map);
+
+// Returns with the table loaded, and the same on the disk.
+Task<Result<Semaphore::Permit>> take_turn_at(Content& file);
+
 // Gives each file a snapshot of one instant, and holds up no request. If that fails for any of
 // them, it tries to remove the others'. A group is whole only if all of its `members` are listed.
 //
 // If the same request has made a whole group already, that stays. A part of one is replaced.
+// It may meet a dry pool, and has then cut nothing.
 Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request,
                             SnapshotOptions options = {});
 // Removes the snapshot if that request has made it.
@@ -26,11 +33,21 @@ Task<Status> undo_snapshot(Content& file, std::string name, RequestId request);
 // root's `collection_due` is set.
 Task<Status> remove_snapshot(Content& file, std::string name);
 
+// From its success on, the last checkpoint has all that the snapshot reads from, for good.
+Task<Status> make_clonable(Content& file, std::string name);
+
 // Gives the file that snapshot's content and size, and keeps all snapshots. The file must have been
 // touched, and must have no other user.
 Task<Status> roll_back(Content& file, std::string name);
 
-// Needs no lease, and may be out of date as soon as it is given.
+struct StoredTable {
+  SnapshotTable table;
+  bool are_copies_equal = true;
+  CloneOrigin origin{};  // the root's
+};
+
+// These need no lease, and may be out of date as soon as they are given.
+Task<Result<StoredTable>> read_stored_table(HostSession& session, FileId file);
 Task<Result<SnapshotTable>> read_snapshot_table(HostSession& session, FileId file);
 // For deleting or replacing the file. A damaged one can always go.
 Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file);

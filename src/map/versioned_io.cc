@@ -2,9 +2,17 @@
 
 #include "base/hooks.h"
 #include "map/content.h"
+#include "map/origin.h"
 #include "map/scattered_read.h"
 
 namespace atsfs {
+namespace {
+
+Task<> load_for_later(std::shared_ptr<Origin> origin, LogicalBlock logical) {
+  (void)co_await origin->load(logical, Lane::background);
+}
+
+}  // namespace
 
 Error pool_is_dry() { return {Code::interrupted, "no free block is at hand; try again"}; }
 
@@ -20,7 +28,7 @@ Task<Status> VersionedIo::read(Epoch viewer, uint64_t offset, Buffers into) {
   const LogicalBlock logical = block_at(offset);
   if (!map_.is_loaded(logical)) CO_TRY(co_await map_.fetch(logical));
   const PageRun pages = PageRun::around(offset, total_bytes(into));
-  auto sources = resolve(map_.loaded_versions(logical), Sight::of(epochs_.table(), viewer), pages);
+  auto sources = map_.loaded_sources(Sight::of(epochs_.table(), viewer), logical, pages);
   auto read = [this](Block block, uint64_t at, Buffers part) { return io_.read(block, at, part); };
   co_return co_await read_scattered(context_.session.runtime(), std::move(sources), offset, into,
                                     read);
@@ -35,16 +43,16 @@ Task<Result<LogicalBlock>> VersionedIo::seek(Epoch viewer, LogicalBlock first, L
     if (logical >= end) co_return std::max(first, end);
     if (logical.value % leaf_entries == 0) co_await context_.session.runtime().yield();
     if (!map_.is_loaded(logical)) CO_TRY(co_await map_.load(logical));
-    if (sees_a_block(map_.loaded_versions(logical), sight) == for_data) co_return logical;
+    if (map_.shows_a_block(sight, logical) == for_data) co_return logical;
   }
 }
 
 bool VersionedIo::may_have_data(LogicalBlock logical) {
-  return sees_a_block(map_.loaded_versions(logical), epochs_.images_sight());
+  return map_.shows_a_block(epochs_.images_sight(), logical);
 }
 
 bool VersionedIo::has_data(LogicalBlock logical, PageRun pages) {
-  const auto sources = resolve(map_.loaded_versions(logical), epochs_.images_sight(), pages);
+  const auto sources = map_.loaded_sources(epochs_.images_sight(), logical, pages);
   return std::ranges::count(sources, PageSource::Kind::block, &PageSource::kind) > 0;
 }
 
@@ -63,8 +71,12 @@ Result<bool> VersionedIo::add_private_block(LogicalBlock logical) {
   if (!plane) return false;
   // Over a hole the zeroed block can have every page at once, and a write takes one round trip. An
   // older block with no pages is no hole: a write from before the cut may be about to give it some.
-  const bool is_a_hole = guard("pending_write_is_no_hole") ? !may_have_data(logical)
-                                                           : !has_data(logical, PageRun::whole());
+  // A mask is right over anything, so only later writes need the origin's page.
+  if (!map_.is_loaded(logical))
+    context_.session.background().spawn(load_for_later(map_.origin(), logical));
+  const bool is_a_hole = map_.is_loaded(logical) &&
+                         (guard("pending_write_is_no_hole") ? !may_have_data(logical)
+                                                            : !has_data(logical, PageRun::whole()));
   const PageRun pages = is_a_hole ? PageRun::whole() : PageRun{};
   if (pages.is_empty() || !guard("only_a_mask_hides_a_dirty_block")) {
     if (const auto dirty = context_.pool.take_a_dirty_block()) {
@@ -99,15 +111,64 @@ void VersionedIo::end_reservation(Reservation reservation) {
   reservation_ended_.notify_all();
 }
 
+Buffers VersionedIo::promise(Reservation reservation, uint64_t offset, Buffers from) {
+  Reserved& reserved = reserved_.at(reservation);
+  const uint64_t length = total_bytes(from);
+  if (length > max_promised_pages * page_bytes || !context_.journal.has_room()) return {};
+  // Pages that the version has already are left out, since any overwrite may be changing them.
+  const PageMask had = guard("only_new_pages_are_promised") ? reserved.target.mask : PageMask{};
+  const std::vector<PageRun> runs = (PageMask::of(reserved.pages) - had).runs();
+  if (runs.size() != 1) return {};
+  JournalRecord own = record_about(Change::own, reserved.logical, reserved.target);
+  own.count = JournalRecord::count_of(runs[0]);
+  if (!context_.promises.try_to_open(promised_bytes(own))) return {};
+
+  reserved.copy = std::make_unique_for_overwrite<uint8_t[]>(length);
+  const std::span copy(reserved.copy.get(), length);
+  gather(from, copy);
+  reserved.data = as_iovec(copy);
+  reserved.promise = promise_of(
+      own, copy.subspan(runs[0].first * page_bytes - offset % block_bytes, promised_bytes(own)));
+  map_.record_a_promise(*reserved.promise);
+  reserved.promised_by = map_.last_record();
+  return guard("promised_data_is_a_copy") ? Buffers(&reserved.data, 1) : Buffers();
+}
+
 Task<Status> VersionedIo::finish(Reservation reservation, Status written) {
-  const auto [logical, pages, target] = reserved_.at(reservation);
+  const Reserved& reserved = reserved_.at(reservation);
   Status status = guard("failed_write_has_no_record") ? written : ok();
-  if (status) status = co_await map_.prepare_step(logical, target.plane);
-  if (status) map_.own(logical, target, pages);
+  if (status) status = co_await map_.prepare_step(reserved.logical, reserved.target.plane);
+  const bool can_wait = reserved.promise && context_.promises.lets_an_own_wait();
+  if (status) {
+    map_.own(reserved.logical, reserved.target, reserved.pages,
+             can_wait ? Journal::Haste::none : Journal::Haste::at_once);
+  }
+  Sequence needed = map_.last_record();
+  if (reserved.promise && status) {
+    context_.promises.note_closed(closing_of(*reserved.promise, Change::own), needed);
+    if (!context_.promises.may_be_passed(reserved.promised_by)) needed = reserved.promised_by;
+  } else if (reserved.promise) {
+    (void)co_await withdraw(*reserved.promise);
+  }
   end_reservation(reservation);
   CO_TRY(written);
-  if (status && guard("answer_follows_the_record")) status = co_await map_.written();
+  if (status && guard("answer_follows_the_record"))
+    status = co_await context_.journal.written(needed);
   co_return status;
+}
+
+// It has no deadline. If the promise stayed open, a replay could add the pages to a sealed
+// snapshot.
+Task<Status> VersionedIo::withdraw(JournalRecord promise) {
+  reached("promise_was_withdrawn");
+  Journal& journal = context_.journal;
+  while (!journal.has_room())
+    CO_TRY(co_await context_.session.sleep(context_.session.beat_interval() / 16));
+  CO_TRY(context_.session.alive());
+  const JournalRecord withdrawal = closing_of(promise, Change::withdraw);
+  map_.record_a_promise(withdrawal);
+  context_.promises.note_closed(withdrawal, map_.last_record());
+  co_return co_await map_.written();
 }
 
 Task<Status> VersionedIo::read_to_merge(uint64_t offset, Bytes& into) {
@@ -138,7 +199,11 @@ Task<Status> VersionedIo::write_first(uint64_t offset, Buffers from) {
   if (!head.empty()) reads.spawn(read_to_merge(offset - head.size(), head));
   if (!tail.empty()) reads.spawn(read_to_merge(end, tail));
   Status status = co_await reads.join();
-  if (status) status = co_await io_.write(target.entry.block(), offset - head.size(), whole);
+  if (const uint64_t begin = offset - head.size(); status) {
+    // A write that makes the file longer waits for the record of its size in any case.
+    const Buffers copy = end <= map_.root().size ? promise(reservation, begin, whole) : Buffers();
+    status = co_await io_.write(target.entry.block(), begin, copy.empty() ? whole : copy);
+  }
   co_return co_await finish(reservation, status);
 }
 

@@ -5,6 +5,8 @@
 // - Only a private version changes, or one that was private when the request was placed.
 // - A page joins a mask only after its data is durable. Until then it is *reserved*, and no other
 //   first write touches it.
+// - A first write is answered once its pages are in the mask, and its `own` or its promise is
+//   written. A promise is closed before its reservation ends.
 // - Nothing here waits for space. What needs a block from a dry pool says so, and is tried again.
 #pragma once
 
@@ -37,7 +39,11 @@ class VersionedIo {
   // The same in two halves, between which the caller writes whole pages. A fill names its target,
   // and shares the range lock like any other write.
   Reservation reserve(LogicalBlock logical, PageRun pages, std::optional<Version> target = {});
-  // Returns when the record is written. If the data was not, it only ends the reservation.
+  // Returns nothing if it may not. Else it is a copy to send in place of `from`, which a guest can
+  // change at any time. The copy lasts until finish().
+  Buffers promise(Reservation reservation, uint64_t offset, Buffers from);
+  // Returns when the write may be answered. If the data was not written, the pages stay as they
+  // were.
   Task<Status> finish(Reservation reservation, Status written);
   void end_reservation(Reservation reservation);
   bool is_reserved(LogicalBlock logical, PageRun pages) const;
@@ -56,7 +62,13 @@ class VersionedIo {
     LogicalBlock logical;
     PageRun pages;
     Version target;
+    std::optional<JournalRecord> promise{};
+    Sequence promised_by{};
+    std::unique_ptr<uint8_t[]> copy{};
+    iovec data{};
   };
+
+  Task<Status> withdraw(JournalRecord promise);
 
   // Reads the image until two reads agree, since a misread would be written back for good.
   Task<Status> read_to_merge(uint64_t offset, Bytes& into);

@@ -21,6 +21,18 @@ class WidePlanes {
   Task<Status> load_headers(Lane lane);
   // Nothing if something has to be loaded.
   std::optional<WideEntry> entry(ThreadId thread, Plane plane, LogicalBlock logical);
+  // Calls `visit(entry, plane)` for each that is not empty, from the highest plane down. False if
+  // something has to be loaded. Each request does this, so it is all inline and copies nothing.
+  bool visit_entries(ThreadId thread, LogicalBlock logical, auto visit) {
+    if (logical >= wide_end) return true;
+    if (!has_headers()) return false;
+    for (Plane plane{root_.planes}; plane != Plane{}; --plane.value) {
+      const WideEntries* entries = at(plane).leaves.find(thread, wide_leaf_of(logical));
+      if (!entries) return false;
+      if (const WideEntry* found = entries->find(logical)) visit(*found, plane);
+    }
+    return true;
+  }
   bool is_loaded(Plane plane, LogicalBlock logical) const;
   Task<Status> load(Plane plane, LogicalBlock logical, Lane lane);
 

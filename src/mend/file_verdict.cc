@@ -57,14 +57,16 @@ LeaseRecord lease_after(const FileEvidence& evidence, const std::optional<InodeR
   } else if (inode->linked || has_blocks(root)) {
     lease.last_holder = tag_of_a_mender;
     lease.last_held_in = tenure;
-    if (root) lease.origin = root->origin;
   } else {
     return {.generation = generation + unseen, .tenure = tenure};
   }
+  // Also if a holder remembers the lease from before it made the file a clone.
+  if (root && root->has_origin()) lease.origin = root->origin;
   if (!lease.writer) {
     lease.tenure = tenure;
     lease.background = false;
-    lease.tidy_due = root && (root->discarded_blocks > 0 || root->collection_due);
+    lease.tidy_due =
+        root && (root->discarded_blocks > 0 || root->collection_due || root->is_flattening);
   }
   lease.has_root |= root != nullptr;
   lease.reuse_count += random % (uint32_t(1) << 31) + unseen;  // so that every view is read again

@@ -235,7 +235,12 @@ Task<Status> Mender::attempt(Sector page, Loss loss, std::vector<std::string>& d
   CO_TRY(co_await require_sound_neighbours(page));
   // The owners of slots are quicker, and an array may only have stumbled.
   const bool is_patient = kind == Kind::slots || !found.unreadable().empty();
-  for (int beat = 0; is_patient && beat < beats_until_lasting && !found.is_sound(); ++beat) {
+  // Zeros over a lease that nobody holds cost its tickets, so the array gets longer to recover it.
+  const bool may_cost_tickets = kind == Kind::files && guard("unreadable_leases_get_a_grace");
+  const int64_t beats = may_cost_tickets ? session_.superblock().grace() / session_.beat_interval()
+                                         : beats_until_lasting;
+  for (int beat = 0; is_patient && beat < beats && !found.is_sound(); ++beat) {
+    if (beat >= beats_until_lasting && found.unreadable().empty()) break;
     CO_TRY(co_await session_.sleep(session_.beat_interval()));
     CO_ASSIGN(found, co_await TablePage::read(session_, page));
   }
@@ -285,8 +290,12 @@ Task<Status> Mender::require_sound_neighbours(Sector page) {
 Task<Status> Mender::make_readable(const check::Reader& reader, const TablePage& found, Loss loss) {
   const Kind kind = kind_at(session_.geometry(), found.first());
   CO_ASSIGN(const MendingAnswer all, co_await roll_call_.hear_who_can_read());
-  if (all.can_read && guard("readable_page_is_not_zeroed"))
+  if (all.can_read && guard("readable_page_is_not_zeroed")) {
+    // A peer may have passed this call over, and written the zeros itself.
+    CO_ASSIGN(const TablePage now, co_await TablePage::read(session_, found.first()));
+    if (now.unreadable().empty()) co_return fail(disturbed());
     co_return fail(Code::io, "another host can read it; check this host's paths");
+  }
   bool is_lossless = true;
   if (kind == Kind::files) {
     CO_ASSIGN(is_lossless, co_await can_rebuild_files(reader, found, all.remembered));

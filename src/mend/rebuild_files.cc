@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "check/reading/maps.h"
 #include "check/reading/name_index.h"
+#include "layout/rights_date.h"
 #include "layout/set_aside.h"
 #include "mend/file_verdict.h"
 #include "mend/rebuild.h"
@@ -62,10 +63,11 @@ Task<Result<InodeRecord>> set_aside(Job job, const FileEvidence& evidence) {
   const bool has_children = bucket->record.generation == evidence.generation() &&
                             (bucket->record.overflowed || !bucket->record.entries.empty());
   const bool is_directory = index == root_directory.index || has_children;
+  const FileKind kind = is_directory ? FileKind::directory : FileKind::regular;
   InodeRecord inode{.generation = evidence.generation(),
-                    .kind = is_directory ? FileKind::directory : FileKind::regular,
+                    .kind = kind,
                     .linked = true,
-                    .ownership = {.mode = is_directory ? 0700u : 0600u},
+                    .ownership = only_for_root(kind),
                     .accessed = now,
                     .changed = now,
                     .modified = now};
@@ -96,6 +98,17 @@ Task<Result<InodeRecord>> set_aside(Job job, const FileEvidence& evidence) {
   co_return inode;
 }
 
+Task<Result<bool>> has_latest_rights(const check::Reader& reader, FileIndex index,
+                                     const Stamped<InodeRecord>& copy) {
+  const Extent its_xattrs{reader.geometry().xattrs(index), xattr_sectors_per_file};
+  CO_ASSIGN(const auto xattrs, co_await reader.table<XattrRecord>(its_xattrs));
+  co_return reader.superblock().features.has(Feature::dated_rights) &&
+      std::ranges::all_of(xattrs, [&](const auto& found) {
+        return found && (found->record.generation != copy.record.generation ||
+                         rights_date(found->record) <= copy.stamp.version);
+      });
+}
+
 Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::NameIndex>& names) {
   const Geometry& geometry = job.geometry();
   Drafts& drafts = job.drafts;
@@ -116,6 +129,13 @@ Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::N
     if (copy.stamp.version != 0) evidence.copy = copy.record;
     CO_ASSIGN(evidence.entries, entries_for(*names, index));
     inode = inode_after(evidence, geometry);
+    CO_ASSIGN(const bool is_latest, co_await has_latest_rights(job.reader, index, copy));
+    if (inode && inode->linked && !is_latest) {
+      inode->ownership = only_for_root(inode->kind);
+      job.losses.push_back(fmt::format(
+          "file {} ({:?}) has lost its owner and mode, and is root's alone: set them again", index,
+          inode->name));
+    }
     if (inode) {
       CO_TRY(co_await drafts.finish(its_inode, *inode, copy.stamp.version));
     } else if (job.loss == Loss::accepted) {

@@ -1,4 +1,5 @@
 #include "check/reading/catalog.h"
+#include "layout/rights_date.h"
 #include "mend/rebuild.h"
 
 namespace atsfs::mend {
@@ -12,6 +13,18 @@ Task<Result<bool>> is_in_use(const check::Reader& reader, Sector address) {
   const Sector its_lease = reader.geometry().lease(file_of(reader.geometry(), address));
   CO_ASSIGN(const auto lease, co_await read_record<LeaseRecord>(reader, its_lease));
   co_return !lease || lease->record.in_use;
+}
+
+// The lost record may have had the date of the rights, so no older copy of the inode counts.
+Task<Result<XattrRecord>> emptied(Job job, FileIndex file) {
+  XattrRecord record;
+  if (!job.reader.superblock().features.has(Feature::dated_rights)) co_return record;
+  CO_ASSIGN(const auto inode,
+            co_await read_record<InodeRecord>(job.reader, job.geometry().inode(file)));
+  if (!inode) co_return fail(more_is_damaged());
+  record.generation = inode->record.generation;
+  set_rights_date(record, inode->stamp.version);
+  co_return record;
 }
 
 }  // namespace
@@ -34,7 +47,11 @@ Task<Status> rebuild_xattrs(Job job) {
       outcome = fail(Code::damaged, "{}", loss);
       continue;
     }
-    CO_TRY(co_await job.drafts.finish(address, XattrRecord{}));
+    XattrRecord record;
+    if (is_used) {
+      CO_ASSIGN(record, co_await emptied(job, file_of(job.geometry(), address)));
+    }
+    CO_TRY(co_await job.drafts.finish(address, record));
     if (is_used && std::ranges::count(job.losses, loss) == 0) job.losses.push_back(loss);
   }
   co_return outcome;

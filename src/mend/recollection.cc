@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "claim/damage_watch.h"
+#include "layout/rights_date.h"
 #include "mend/table_page.h"
 
 namespace atsfs::mend {
@@ -54,7 +55,11 @@ Recollection::Held Recollection::kept_of(Held held, const Held& next) const {
   if (held.index() != next.index()) return {};
   if (auto* lease = std::get_if<LeaseRecord>(&held)) {
     const LeaseRecord& later = std::get<LeaseRecord>(next);
-    if (later.writer != self && lease->writer == self) lease->writer = {};
+    if (later.writer != self && lease->writer == self) {
+      lease->writer = {};
+      if (guard("writer_is_remembered_as_a_reader"))  // unless it gives that up too
+        lease->readers[self.slot.value % max_host_slots] = reader_mark(self.number);
+    }
     if (later.readers[self.slot.value % max_host_slots] == 0)
       lease->readers[self.slot.value % max_host_slots] = 0;
     if (!names(*lease, self)) return {};
@@ -105,6 +110,9 @@ void Recollection::note_copy(Sector address, std::span<const uint8_t> bytes) {
   if (kind_at(geometry, address) != Kind::files) return;
   if (magic_of(bytes) == InodeRecord::magic) {
     auto inode = decode<InodeRecord>(bytes, geometry, address);
+    // Nothing would show a later change.
+    if (inode && !session_.has(Feature::dated_rights))
+      inode->record.ownership = only_for_root(inode->record.kind);
     if (inode && inode->stamp.version != 0) keep_later(inodes_[address], std::move(*inode));
     return;
   }

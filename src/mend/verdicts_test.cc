@@ -113,5 +113,18 @@ TEST(FileVerdict, TheRootDirectoryNeedsOnlyACopy) {
   EXPECT_TRUE(lease.in_use && lease.generation == 0 && !lease.has_root);
 }
 
+TEST(FileVerdict, AClonesLeaseKeepsItsOriginWithOrWithoutANameOrAHolder) {
+  for (const Copy copy : {Copy::named, Copy::unlinked}) {
+    for (const Lease was : {Lease::lost, Lease::held}) {
+      FileEvidence evidence = evidence_of(copy, was, copy == Copy::named, true);
+      evidence.root->origin = {{{3}, 1}, {2}};
+      evidence.root->is_flattening = true;
+      const LeaseRecord lease = lease_after(evidence, evidence.copy, 0);
+      EXPECT_TRUE(lease.in_use && lease.origin == evidence.root->origin);
+      EXPECT_TRUE(lease.writer || lease.tidy_due);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace atsfs::mend

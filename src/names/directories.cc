@@ -51,8 +51,9 @@ LookAhead Directories::look_ahead(FileId directory, std::span<const std::string>
   Look look = index_.new_look();
   look.expect_file(directory.index);
   for (const std::string& name : names) expect(look, directory, name);
+  if (names.empty() && look.has_seen_root(directory.index)) attributes_.expect(look, directory);
   look.send();
-  return {std::move(look), changes_.count()};
+  return {std::move(look), changes_.count(), images_.mark(directory)};
 }
 
 // The kernel orders this host's calls in one directory, and must get their answers in that order.
@@ -124,6 +125,27 @@ Task<Status> Directories::list_entry(FileId directory, NameEntry entry,
   co_return ok();
 }
 
+struct Directories::Claimed {
+  explicit Claimed(Runtime& runtime) : task(runtime) {}
+
+  bool has_likely() const { return handle && *handle && (*handle)->id() == likely; }
+  Task<Status> await_likely() {
+    (void)co_await task.join();
+    co_return has_likely() ? ok() : fail(file_is_gone());
+  }
+
+  TaskGroup task;
+  std::optional<FileId> likely;
+  Result<std::unique_ptr<Handle>> handle;
+};
+
+Task<> Directories::claim(Claimed& claimed, FileKind kind, bool is_quick) {
+  auto creating = is_quick ? images_.create_quickly(&claimed.likely) : images_.create();
+  claimed.handle = co_await creating;
+  if (claimed.handle && *claimed.handle && kind == FileKind::directory)
+    (*claimed.handle)->image().lease_holder().mark_as_directory();
+}
+
 Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name, FileKind kind,
                                              Ownership ownership, CommitNote* note,
                                              const LookAhead* ahead) {
@@ -133,17 +155,31 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
   if (existing) co_return fail(name_is_taken());
   if (existing.error().code != Code::not_found) co_return fail(existing.error());
 
-  CO_ASSIGN(std::unique_ptr<Handle> handle, co_await images_.create());
-  const FileId file = handle->id();
-  if (kind == FileKind::directory) handle->image().lease_holder().mark_as_directory();
-  Move first_name{.file = file,
-                  .kind = kind,
+  Move first_name{.kind = kind,
                   .directory = directory,
                   .name = name,
                   .ownership = ownership,
                   .note = note,
                   .earlier = &look};
-  const Result<InodeRecord> status = co_await changes_.give_first_name(std::move(first_name));
+  Result<InodeRecord> status = fail(no_such_name());
+  // The name is locked while the lease is claimed. That is seldom lost, and then both begin again.
+  Claimed claimed(session_.runtime());
+  claimed.task.spawn(claim(claimed, kind, true));
+  if (claimed.likely) {
+    Move early = first_name;
+    early.file = *claimed.likely;
+    early.await_lease = std::bind_front(&Claimed::await_likely, &claimed);
+    status = co_await changes_.give_first_name(std::move(early));
+  }
+  (void)co_await claimed.task.join();
+  if (!status && !claimed.has_likely()) {
+    if (claimed.handle == nullptr) co_await claim(claimed, kind, false);
+    if (!claimed.handle) co_return fail(claimed.handle.error());
+    first_name.file = (*claimed.handle)->id();
+    status = co_await changes_.give_first_name(std::move(first_name));
+  }
+  CO_ASSIGN(std::unique_ptr<Handle> handle, std::move(claimed.handle));
+  const FileId file = handle->id();
   look = index_.new_look();
   Result<Attributes> attributes = fail(no_such_name());
   if (status) attributes = co_await attributes_.describe(look, file, *status);

@@ -7,11 +7,12 @@
 
 namespace atsfs {
 
-// A round that was sent for a directory and the names that may be wanted in it. It may serve only
-// a call that had begun by then.
+// A round that was sent for a directory and the names that may be wanted in it, or for a file that
+// may be opened. It may serve only a call that had begun by then.
 struct LookAhead {
   Look look;
   uint64_t changes = 0;  // of names, on this host
+  Images::Mark mark{};
 };
 
 class Directories {
@@ -47,6 +48,8 @@ class Directories {
   // The change counts as running for as long as the entry lives.
   Result<Gate::Entry> begin_change();
   Task<Result<Named>> lookup(Look& look, FileId directory, std::string name);
+  struct Claimed;
+  Task<> claim(Claimed& claimed, FileKind kind, bool is_quick);
   void expect(Look& look, FileId directory, std::string_view name) const;
   Task<Status> list_entry(FileId directory, NameEntry entry, std::vector<DirectoryEntry>& into);
 

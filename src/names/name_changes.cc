@@ -144,6 +144,7 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
     CO_ASSIGN(const NameEntry entry, co_await lock(attempt, name, incoming, move.earlier));
     if (name == to) target = entry;
   }
+  if (move.await_lease) CO_TRY(co_await move.await_lease());
 
   Look& look = attempt.look;
   look.expect_file(move.file.index);

@@ -27,6 +27,9 @@ struct Move {
   CommitNote* note = nullptr;
   Caller caller;
   const Look* earlier = nullptr;  // at the name, which saves its lock a read
+  // If the file is still being claimed. An entry may name any file as incoming, since only an inode
+  // with that name counts.
+  std::function<Task<Status>()> await_lease{};
 };
 
 InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now);

@@ -31,7 +31,9 @@ class Journal {
   // Room for one step of up to records_per_page records.
   bool has_room() const;
   // Returns the sequence to wait for. Records appended together share a write.
-  Sequence append(const JournalRecord& record);
+  // With no haste it goes with the next record, or when written() or mark() asks for it.
+  enum class Haste { at_once, none };
+  Sequence append(const JournalRecord& record, Haste haste = Haste::at_once);
   // The unwritten record `refused` is undone by the later record `undoing`. Its page is not sent
   // again until all up to that one have landed, so that no reader finds it alone.
   void hold_back(Sequence refused, Sequence undoing);
@@ -77,6 +79,12 @@ class Journal {
     uint32_t being_sent = 0;
   };
 
+  struct Batch {
+    Sequence first;
+    Bytes bytes;
+    bool has_a_written_copy = false;
+  };
+
   using Attempt = Number<struct JournalAttemptTag, uint64_t>;
   struct Refusal {
     Attempt attempt;
@@ -86,12 +94,17 @@ class Journal {
   bool is_refused_since(Attempt arrival) const;
   Sequence end() const { return written_end_ + unwritten_.size(); }
   bool is_under_pressure() const;
+  void hurry();
   bool may_send_a_batch() const;
   bool is_held_back(Sequence first, uint32_t count) const;
   Unwritten& unwritten(Sequence page) { return unwritten_[page - written_end_]; }
   void encode_page(Sequence page, std::span<uint8_t> into);
   Task<> send_batches();
-  Task<> write_batch(Sequence first, uint32_t count);
+  void send_soon();
+  void send_what_is_due();
+  void send_batch(Sequence first, uint32_t count);
+  Task<> send_copy(std::shared_ptr<Batch> batch, int copy);
+  void note_written(Sequence first, uint32_t count);
   Task<Status> write_copy(Sequence first, int copy, const Bytes& bytes);
 
   HostSession& session_;
@@ -100,7 +113,8 @@ class Journal {
   Sequence written_end_, sent_end_;
   std::optional<Sequence> kept_off_;
   SharedMark written_mark_;
-  bool last_is_open_ = false, checkpoint_wanted_ = false;
+  bool is_sending_ = false, last_is_open_ = false, checkpoint_wanted_ = false;
+  bool last_can_wait_ = false;                    // none of its records is in haste
   std::optional<Duration> checkpoint_failed_at_;  // in healthy time, unless one has worked since
   uint32_t batches_in_flight_ = 0;
   uint32_t copies_in_flight_ = 0, copies_held_back_ = 0;  // the second are among the first

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "base/convoy.h"
 
 namespace atsfs {
 
@@ -22,6 +23,7 @@ void SharedMark::wake_if(Predicate is_due) {
     std::erase_if(waiters_, is_due);
   }
   // Not under the lock, since waking a thread is a system call.
+  const Convoy convoy;
   for (const Waiter& waiter : waking_) waiter.thread->send(waiter.coroutine);
   waking_.clear();
 }

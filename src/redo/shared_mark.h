@@ -12,6 +12,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/brief_mutex.h"
 #include "base/runtime.h"
 #include "layout/geometry.h"
 
@@ -51,7 +52,7 @@ class SharedMark {
   void wake_if(Predicate is_due);
 
   std::atomic<Sequence> mark_;
-  std::mutex mutex_;
+  BriefMutex mutex_;
   std::vector<Waiter> waiters_;
   bool is_closed_ = false;
   std::vector<Waiter> waking_;  // the core's

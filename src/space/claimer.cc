@@ -1,5 +1,7 @@
 #include "space/claimer.h"
 
+#include <algorithm>
+
 #include "base/hooks.h"
 
 namespace atsfs {
@@ -11,25 +13,31 @@ constexpr Duration crowded_rest = 60s;
 constexpr uint32_t max_beats_without_reserve = 30;
 constexpr size_t offers_per_search = 4;
 constexpr int beats_to_hear = 2;
+// A *crumb* is a region with so few free blocks that its claim costs more than their writes. When a
+// fleet runs out of space, all its hosts together have only a few claims of those under way.
+constexpr uint32_t blocks_in_a_crumb = 4, crumbs_claimed_at_once = 2, least_fleet = 16;
+constexpr uint64_t blocks_held_in_crumbs = 4;
 
 }  // namespace
 
 Claimer::Claimer(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-                 Waiters& waiters, const Filler& filler)
+                 Waiters& waiters, const Filler& filler, const ZeroingPace& pace)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
       regions_(regions),
       waiters_(waiters),
-      filler_(filler) {}
+      filler_(filler),
+      pace_(pace) {}
 
 void Claimer::note_crowded() { crowded_until_ = heartbeat_.healthy_time() + crowded_rest; }
 
 void Claimer::top_up(uint64_t held, uint64_t wanted) {
   if (waiters_.count == 0) set_hungry(false);
+  if (lives_on_crumbs_) wanted = std::min(wanted, blocks_held_in_crumbs);
   wanted = std::max<uint64_t>(is_crowded() ? 0 : wanted, waiters_.count);
   if (session_.runtime().now() - candidates_found_at_ > candidate_life) candidates_.clear();
-  while (held + blocks_coming_ < wanted && running_ < max_claims) {
+  while (held + blocks_coming_ < wanted && running_ < (lives_on_crumbs_ ? 1 : max_claims)) {
     if (candidates_.empty()) {
       // Scanning a crowded volume is for a write that has nothing else to wait for.
       bool due = !is_crowded() || held + blocks_coming_ == 0;
@@ -46,7 +54,12 @@ Task<> Claimer::claim(Candidate candidate) {
   ATSFS_ASSERT(running_ < max_claims && candidate.free_blocks > 0);
   ++running_;
   blocks_coming_ += candidate.free_blocks;
+  if (lives_on_crumbs_)
+    (void)co_await session_.sleep(next_crumb_at_ -
+                                  std::min(next_crumb_at_, session_.runtime().now()));
+  const Instant began = session_.runtime().now();
   auto region = co_await regions_.claim(candidate.index, candidate.bytes);
+  if (lives_on_crumbs_) rest_after_a_crumb(session_.runtime().now() - began);
   if (region && *region) {
     ++won_;
     (*region)->pooled = true;
@@ -60,6 +73,19 @@ Task<> Claimer::claim(Candidate candidate) {
   blocks_coming_ -= candidate.free_blocks;
   --running_;
   regions_.changed().notify_all();
+}
+
+// Hosts run out together, so each assumes that all are claiming but those that find nothing.
+void Claimer::rest_after_a_crumb(Duration took) {
+  const int64_t hosts = std::ranges::count_if(registry_.peers(), &Peer::is_live) -
+                        hungry_peers(registry_, session_.self());
+  const Duration mean =
+      std::min(took * hosts / crumbs_claimed_at_once, session_.beat_interval() / 8);
+  next_crumb_at_ = session_.runtime().now() + around(mean);
+}
+
+Duration Claimer::around(Duration mean) {
+  return mean / 2 + mean * int(session_.runtime().random() % 64) / 64;
 }
 
 Task<> Claimer::search() {
@@ -79,8 +105,7 @@ Task<> Claimer::search() {
 Duration Claimer::rest_after_a_miss(bool is_unsettled) {
   const Duration usual = session_.beat_interval() / 4;
   if (session_.geometry().regions <= regions_in_a_glance) return is_unsettled ? usual : 0s;
-  const Duration mean = is_unsettled ? usual : usual / 4;
-  return mean / 2 + mean * int(session_.runtime().random() % 64) / 64;
+  return around(is_unsettled ? usual : usual / 4);
 }
 
 Task<Status> Claimer::search_and_judge() {
@@ -103,7 +128,12 @@ Task<Status> Claimer::search_and_judge() {
   }
   candidates_ = std::move(findings.candidates);
   candidates_found_at_ = session_.runtime().now();
-  if (!candidates_.empty()) co_return ok();
+  if (!candidates_.empty()) {
+    lives_on_crumbs_ = outlook.is_scarce && outlook.live_hosts >= least_fleet &&
+                       candidates_.back().free_blocks <= blocks_in_a_crumb &&
+                       guard("crumbs_are_gathered_at_a_pace");
+    co_return ok();
+  }
 
   note_crowded();
   if (!judging) co_return ok();
@@ -158,16 +188,27 @@ uint32_t Claimer::regions_to_read(const Outlook& outlook, bool judging) const {
   return std::min(regions, geometry.regions);
 }
 
+// A reserve that is part filled, or nearly used up, lies thin. Where zeroing is slow, it is worth a
+// look of 16 MiB, and a miss each minute.
+bool Claimer::should_look_far() const {
+  const bool is_slow = pace_.bytes_per_second() > 0 && pace_.bytes_per_second() < 4 * GiB;
+  return is_slow && heartbeat_.healthy_time() >= looks_near_until_ &&
+         guard("thin_reserve_is_sought");
+}
+
 // Looking for a reserve that is not there costs a MiB of reads, so each miss puts it off longer.
 Task<Result<Findings>> Claimer::find_candidates(uint32_t regions) {
+  const bool looks_far = should_look_far();
+  const uint32_t reach = looks_far ? 16 * reserve_reach : reserve_reach;
   const bool seeks_reserve = filler_.reserve().target_blocks() > 0 &&
-                             heartbeat_.healthy_time() >= reserve_empty_until_ &&
+                             (looks_far || heartbeat_.healthy_time() >= reserve_empty_until_) &&
                              guard("reserve_is_preferred");
   const uint32_t total = session_.geometry().regions;
   const RegionIndex first =
       resume_at_ ? *resume_at_ : RegionIndex{uint32_t(session_.runtime().random() % total)};
-  CO_ASSIGN(Findings findings, co_await search_regions(session_, registry_, regions_,
-                                                       {first, regions}, seeks_reserve));
+  CO_ASSIGN(Findings findings,
+            co_await search_regions(session_, registry_, regions_, {first, regions},
+                                    seeks_reserve ? reach : 0));
   // Hosts that began anew after each find would leave the richest parts of the table to the last.
   // And after a long way through plenty, the free regions lie in one run, as after a grow.
   const bool goes_on =
@@ -178,6 +219,7 @@ Task<Result<Findings>> Claimer::find_candidates(uint32_t regions) {
   if (!findings.candidates.empty() && findings.candidates.back().is_zeroed) {
     reserve_misses_ = 0;
   } else {
+    if (looks_far) looks_near_until_ = heartbeat_.healthy_time() + 1min;
     reserve_empty_until_ = heartbeat_.healthy_time() + reserve_misses_ * session_.beat_interval();
     reserve_misses_ = std::min(reserve_misses_ + 1, max_beats_without_reserve);
   }

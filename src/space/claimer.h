@@ -18,7 +18,7 @@ namespace atsfs {
 class Claimer {
  public:
   Claimer(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-          Waiters& waiters, const Filler& filler);
+          Waiters& waiters, const Filler& filler, const ZeroingPace& pace);
 
   // Begins the claims, or the search, that would bring `held` free blocks up to `wanted`.
   void top_up(uint64_t held, uint64_t wanted);
@@ -41,11 +41,14 @@ class Claimer {
   };
 
   Task<> claim(Candidate candidate);
+  void rest_after_a_crumb(Duration took);
+  Duration around(Duration mean);  // by up to half, at random
   Task<> search();
   Duration rest_after_a_miss(bool is_unsettled);
   Task<Status> search_and_judge();
   Task<Result<Findings>> look_at_offers();
   uint32_t regions_to_read(const Outlook& outlook, bool judging) const;
+  bool should_look_far() const;
   Task<Result<Findings>> find_candidates(uint32_t regions);
   void set_hungry(bool hungry);
 
@@ -55,6 +58,8 @@ class Claimer {
   Regions& regions_;
   Waiters& waiters_;
   const Filler& filler_;
+  const ZeroingPace& pace_;
+  Duration looks_near_until_{};
   std::vector<Candidate> candidates_;
   Instant candidates_found_at_;
   Duration crowded_until_{}, reserve_empty_until_{};
@@ -62,7 +67,8 @@ class Claimer {
   std::optional<RegionIndex> resume_at_;  // else a search starts at random, so hosts rarely meet
   std::optional<Lap> lap_;
   Duration hungry_since_{};
-  bool searching_ = false;
+  bool searching_ = false, lives_on_crumbs_ = false;
+  Instant next_crumb_at_{};
   uint32_t running_ = 0;
   uint64_t blocks_coming_ = 0, won_ = 0, lost_ = 0;
 };

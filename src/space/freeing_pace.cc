@@ -8,7 +8,7 @@
 namespace atsfs {
 namespace {
 
-constexpr double steps_of_all_hosts = 6;
+constexpr double steps_of_all_hosts = 7;
 // A hungry host's guests stand still, which is worse than slower answers for the others.
 constexpr double steps_in_a_famine = 24;
 // A host with fewer blocks to free is soon done, and counts as a part of a host.
@@ -56,11 +56,28 @@ bool FreeingPace::has_room() const {
 
 Task<Result<FreeingPace::Step>> FreeingPace::begin_step() {
   auto place = co_await first_in_line_.acquire();
+  if (is_idle()) begin_at_random();
   while (!has_room()) {
     const Duration rest = rest_until_ - session_.runtime().now();
     CO_TRY(co_await session_.wait(step_ended_, rest > 0s ? rest : session_.beat_interval() / 2));
   }
   co_return admit();
+}
+
+bool FreeingPace::is_idle() const {
+  return running_ == 0 &&
+         (!moved_at_ || session_.runtime().now() - std::max(*moved_at_, rest_until_) >
+                            2 * session_.beat_interval());
+}
+
+// Or the first steps of all hosts, which write whole maps, would come at once.
+void FreeingPace::begin_at_random() {
+  moved_at_ = busy_since_ = session_.runtime().now();
+  const double part = share();
+  if (part >= 1 || is_famine()) return;
+  const double delay = (1 - part) * double(session_.runtime().random() % 1024) / 1024;
+  rest_until_ =
+      busy_since_ + std::chrono::duration_cast<Duration>(session_.beat_interval() * delay);
 }
 
 FreeingPace::Step FreeingPace::try_step() {
@@ -69,9 +86,7 @@ FreeingPace::Step FreeingPace::try_step() {
 
 FreeingPace::Step FreeingPace::admit() {
   const Instant now = session_.runtime().now();
-  const bool was_idle = running_ == 0 && (!moved_at_ || now - std::max(*moved_at_, rest_until_) >
-                                                            2 * session_.beat_interval());
-  if (was_idle) busy_since_ = now;
+  if (is_idle()) busy_since_ = now;
   moved_at_ = now;
   ++running_;
   return Step(this, {now});

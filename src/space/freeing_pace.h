@@ -32,6 +32,8 @@ class FreeingPace {
  private:
   double share() const;
   bool has_room() const;
+  bool is_idle() const;
+  void begin_at_random();
   Step admit();
   void end_step(Instant began);
 

@@ -23,8 +23,8 @@ Pool::Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regio
       waiters_(session.runtime()),
       first_in_line_(session.runtime()),
       filler_(session, registry, heartbeat, regions, reserve_bytes),
-      claimer_(session, registry, heartbeat, regions, waiters_, filler_),
       zeroer_(session, regions, waiters_),
+      claimer_(session, registry, heartbeat, regions, waiters_, filler_, zeroer_.pace()),
       dirty_stock_(session, registry, heartbeat, regions, depth_.blocks()) {}
 
 void Pool::start() {
@@ -108,6 +108,15 @@ std::optional<Pool::DirtyBlock> Pool::take_a_dirty_block() {
 std::unique_ptr<Loan> Pool::lend() {
   RegionPointer region = region_to_lend();
   return region ? std::make_unique<Loan>(session_, regions_, std::move(region)) : nullptr;
+}
+
+std::unique_ptr<Loan> Pool::lend_any() {
+  if (would_lend()) return lend();
+  const RegionPointer region = source() ? current_ : nullptr;
+  ATSFS_ASSERT(region);
+  region->spoil_a_ready_block();
+  note_taken();
+  return std::make_unique<Loan>(session_, regions_, region);
 }
 
 // The ready blocks that are left are kept for small writes, which cannot do without.

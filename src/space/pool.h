@@ -37,6 +37,9 @@ class Pool {
   std::optional<DirtyBlock> take_a_dirty_block();
   // For a write of a whole block. Null unless ready blocks are short and a dirty one is at hand.
   std::unique_ptr<Loan> lend();
+  // For one that cannot map its block first. It takes a ready one if it must, and there must be
+  // one.
+  std::unique_ptr<Loan> lend_any();
   bool would_lend() const { return region_to_lend() != nullptr; }
   // Returns when source() may succeed. `deadline` is in the heartbeat's healthy time.
   Task<Status> wait_for_block(Duration deadline);
@@ -73,8 +76,8 @@ class Pool {
   Waiters waiters_;
   Semaphore first_in_line_;
   Filler filler_;
-  Claimer claimer_;
   Zeroer zeroer_;
+  Claimer claimer_;
   DirtyStock dirty_stock_;
   Stock stock_;
   RegionPointer current_;

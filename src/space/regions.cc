@@ -1,5 +1,7 @@
 #include "space/regions.h"
 
+#include <algorithm>
+
 #include "base/hooks.h"
 #include "space/search.h"
 
@@ -7,6 +9,8 @@ namespace atsfs {
 namespace {
 
 constexpr size_t parallel_checkpoints = 8;
+// Guests' requests queue behind these at the array, when all hosts have used up many regions.
+constexpr size_t checkpoints_of_all_hosts = 192;
 constexpr uint32_t runs_zeroed_at_once = 4;
 
 }  // namespace
@@ -65,6 +69,8 @@ Task<Status> Regions::release(RegionPointer region, Lane lane) {
   CO_TRY(co_await region->release(lane));
   auto found = held_.find(region->index());
   if (found != held_.end() && found->second == region) held_.erase(found);
+  // The release met damage, and a mender may yet write this host's name back.
+  if (region->claim()->owner == session_.self()) doubts_.add(region->index());
   if (region->free_blocks() > 0) offer(region->index());
   changed_.notify_all();
   co_return ok();
@@ -129,9 +135,13 @@ Task<Status> Regions::give_back(RegionPointer region) {
 
 Task<Status> Regions::checkpoint() {
   const auto held = held_;
+  const size_t hosts =
+      std::max<size_t>(std::ranges::count_if(registry_.peers(), &Peer::is_live), 1);
+  const size_t at_once =
+      std::clamp<size_t>(checkpoints_of_all_hosts / hosts, 1, parallel_checkpoints);
   TaskGroup group(session_.runtime());
   for (const auto& [index, region] : held) {
-    co_await group.wait_until_fewer_than(parallel_checkpoints);
+    co_await group.wait_until_fewer_than(at_once);
     bool spent = region->is_idle() && (region->free_blocks() == 0 || !region->pooled);
     if (spent || region->phase == HeldRegion::Phase::releasing) {
       group.spawn(release(region, Lane::background));

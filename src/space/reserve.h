@@ -12,7 +12,7 @@
 
 namespace atsfs {
 
-// How far a search looks for the reserve, and so the longest stripe.
+// How far a search usually looks for the reserve, and so the longest stripe.
 inline constexpr uint32_t reserve_reach = 2048;
 
 struct Stripe {

@@ -50,9 +50,9 @@ Task<Result<Findings>> read_regions(HostSession& session, const Registry& regist
 }
 
 Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
-                                      const Regions& regions, Reach reach, bool seeks_reserve) {
+                                      const Regions& regions, Reach reach, uint32_t least) {
   const uint32_t total = session.geometry().regions;
-  const uint32_t least = seeks_reserve ? reserve_reach : 0;
+  const bool seeks_reserve = least > 0;
   Findings findings;
   RegionIndex next = reach.first;
   uint32_t stride = seeks_reserve ? first_read_for_reserve : first_read_regions;

@@ -37,9 +37,9 @@ struct Outlook {
   static Outlook of(const HostSession& session, const Registry& registry, const Bulletin& own);
 };
 
-// If it `seeks_reserve`, it looks some way past the first dirty regions for zeroed ones.
+// It goes on past dirty regions until it finds zeroed ones, or has read the `least`.
 Task<Result<Findings>> search_regions(HostSession& session, const Registry& registry,
-                                      const Regions& regions, Reach reach, bool seeks_reserve);
+                                      const Regions& regions, Reach reach, uint32_t least);
 // Every candidate in one part of the table, in the table's order.
 Task<Result<Findings>> read_regions(HostSession& session, const Registry& registry,
                                     const Regions& regions, RegionIndex first, uint32_t count,

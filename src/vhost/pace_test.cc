@@ -22,6 +22,18 @@ TEST(Pace, NeverLooksForAGuestThatSendsOneRequestAtATime) {
   }
 }
 
+TEST(Pace, ACrowdBringsLargeBatchesAndShortLooksForAWhile) {
+  Pace pace;
+  pace.note_crowd();
+  for (int answer = 0; answer < 32; ++answer) pace.note_answer();
+  EXPECT_EQ(pace.next_batch(), 32);
+  EXPECT_EQ(pace.answers_for_an_interrupt(), 32);
+  EXPECT_EQ(look_in_vain(pace), 32us);
+  for (int answer = 0; answer < 256; ++answer) pace.note_answer();
+  EXPECT_EQ(pace.next_batch(), 1);
+  EXPECT_EQ(pace.answers_for_an_interrupt(), 1);
+}
+
 TEST(Pace, LooksBrieflyAfterAnyNumberOfAnswersAndThenSleeps) {
   Pace pace;
   for (int answer = 0; answer < 100'000; ++answer) pace.note_answer();

@@ -16,6 +16,7 @@ Checkpointer::Checkpointer(ImageContext& context, Images& images, Regions& regio
     : session_(context.session),
       heartbeat_(context.heartbeat),
       journal_(context.journal),
+      promises_(context.promises),
       images_(images),
       regions_(regions),
       one_at_a_time_(session_.runtime()) {}
@@ -25,6 +26,7 @@ void Checkpointer::start() { session_.background().spawn(run()); }
 Task<Status> Checkpointer::checkpoint() {
   auto permit = co_await one_at_a_time_.acquire();
   const Journal::Mark mark = journal_.mark();
+  if (guard("tail_passes_no_open_promise")) promises_.note_next_tail(mark.sequence);
   const bool had_records = mark.sequence != heartbeat_.bulletin().journal_tail;
   TaskGroup group(session_.runtime());
   if (guard("tail_waits_for_maps")) group.spawn(images_.checkpoint());

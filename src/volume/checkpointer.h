@@ -22,6 +22,7 @@ class Checkpointer {
   HostSession& session_;
   Heartbeat& heartbeat_;
   Journal& journal_;
+  Promises& promises_;
   Images& images_;
   Regions& regions_;
   Semaphore one_at_a_time_;

@@ -1,6 +1,9 @@
 #include "volume/snapshot_worker.h"
 
 #include "base/hooks.h"
+#include "lease/snapshot_ticket.h"
+#include "lease/ticket_rule.h"
+#include "map/flatten.h"
 #include "map/headroom.h"
 #include "map/snapshots.h"
 
@@ -49,7 +52,12 @@ class Turns {
     co_return taken;
   }
 
-  static Task<Status> give_back(Image& image) { return image.lease_holder().end_tidying(); }
+  static Task<Status> give_back(Image& image) {
+    const Status ended = co_await image.lease_holder().end_tidying();
+    if (!ended && guard("tidier_ends_a_snapshots_lease"))
+      image.context().tidy_queue.add(image.id());
+    co_return ended;
+  }
 
   Task<Status> for_each(Task<Status> (*step)(Image&)) {
     TaskGroup group(session_.runtime());
@@ -97,7 +105,9 @@ Task<Status> change_tables(ImageContext& context, const SnapshotRequest& request
                          : undo_snapshot(*files[0], request.name, request.id)));
     co_return co_await context.tidy_queue.announced();  // or a peer could find the volume full
   }
-  if (request.operation != create) co_return fail(Code::unsupported, "this atsfs has no clones");
+  if (request.operation == make_clonable)
+    co_return co_await atsfs::make_clonable(*files[0], request.name);
+  if (request.operation == flatten) co_return co_await begin_flattening(context, *files[0]);
 
   const size_t new_tables =
       std::ranges::count_if(files, [](Content* file) { return !file->root().has_index(); });
@@ -123,6 +133,13 @@ Status check_is_unused(Image& image, const User& except) {
                 process ? fmt::format("process {}", process) : "a program");
   }
   return ok();
+}
+
+// It comes last, so a rollback that is cut off admits nobody.
+Task<Status> admit_saved_memory(LeaseHolder& holder, SnapshotIdentity snapshot) {
+  co_return co_await holder.amend_tickets([&](LeaseRecord& next) {
+    enter_ticket(next, ticket_of(snapshot), false, holder.written_in());
+  });
 }
 
 Status check_only_grows(const Handle& handle, uint64_t size) {
@@ -151,8 +168,20 @@ Task<Status> SnapshotWorker::resize(FileId file, uint64_t size) {
   co_return status ? closed : status;
 }
 
+// The tidier may need a Pass to end, or a table's turn, before it can say that no space will come.
 Task<Status> SnapshotWorker::perform(const SnapshotRequest& request,
                                      std::span<const Member> members) {
+  const Duration deadline = context_.deadline(context_.session.patience());
+  while (!context_.has_passed(deadline)) {
+    const Status status = co_await perform_once(request, members);
+    if (!met_a_dry_pool(status)) co_return status;
+    CO_TRY(co_await context_.pool.wait_for_block(deadline));
+  }
+  co_return fail(Code::not_ready, "other hosts take all space that is freed; try again");
+}
+
+Task<Status> SnapshotWorker::perform_once(const SnapshotRequest& request,
+                                          std::span<const Member> members) {
   HostSession& session = context_.session;
   CO_TRY(co_await session.confirmed());
   const HostSession::Moment asked = session.moment();
@@ -198,6 +227,9 @@ Task<Status> SnapshotWorker::roll_back_through(Handle& handle, const std::string
   const std::optional<Pass> pass =
       image.lease_holder().admit(&Admits::changes, Admission::Counts::as_a_change);
   CO_TRY(co_await atsfs::roll_back(*pass.value(), name));
+  const SnapshotRow* const row = pass.value()->map()->epochs().table().find(name);
+  if (row && row->identity == table.find(name)->identity && context_.session.has(Feature::tickets))
+    CO_TRY(co_await admit_saved_memory(image.lease_holder(), row->identity));
   co_return co_await context_.tidy_queue.announced();
 }
 

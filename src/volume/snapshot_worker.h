@@ -21,6 +21,7 @@ class SnapshotWorker {
   Task<Status> roll_back(FileId file, std::string name);
 
  private:
+  Task<Status> perform_once(const SnapshotRequest& request, std::span<const Member> members);
   Task<Status> roll_back_through(Handle& handle, const std::string& name);
   Task<Status> outwait_users(Image& image, const User& except);
 

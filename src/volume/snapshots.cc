@@ -2,6 +2,8 @@
 
 #include "base/hooks.h"
 #include "map/snapshots.h"
+#include "volume/clones.h"
+#include "volume/flattening.h"
 #include "volume/snapshot_mail.h"
 
 namespace atsfs {
@@ -224,6 +226,26 @@ Task<Result<size_t>> Snapshots::remove_from_all(std::vector<FileId> targets,
   }
   CO_TRY(co_await group.join());
   co_return removed;
+}
+
+Task<Result<FileId>> Snapshots::clone(const CloneOrder& order) {
+  return make_clone(*this, parts_->directories, order);
+}
+
+Task<Status> Snapshots::make_clonable(FileId file, std::string name) {
+  CO_ASSIGN(SnapshotRequest request,
+            co_await parts_->new_request(Operation::make_clonable, {file}, std::move(name), {}));
+  const Reply reply = co_await parts_->deliver(std::move(request));
+  co_return reply.status;
+}
+
+Task<Status> Snapshots::flatten(FileId file) {
+  CO_ASSIGN(const auto progress, co_await look_at_flattening(parts_->context, file, 0));
+  if (progress.state != FlatteningProgress::State::not_begun) co_return ok();
+  const Reply reply = co_await parts_->deliver({.id = {parts_->session.runtime().random()},
+                                                .operation = Operation::flatten,
+                                                .files = {file}});
+  co_return reply.status;
 }
 
 Task<Status> Snapshots::resize(FileId file, uint64_t size) {

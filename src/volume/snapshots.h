@@ -15,6 +15,7 @@
 
 namespace atsfs {
 
+struct CloneOrder;
 class Directories;
 class Images;
 struct ImageContext;
@@ -48,6 +49,11 @@ class Snapshots {
                                        std::optional<std::string> name);
   // Code::busy while the file is in use on any host. It voids every ticket and old handle.
   Task<Status> roll_back(FileId file, std::string name);
+  // See clones.h. The second is a step of the first.
+  Task<Result<FileId>> clone(const CloneOrder& order);
+  Task<Status> make_clonable(FileId file, std::string name);
+  // Returns once the flattening will go on by itself. See flattening.h.
+  Task<Status> flatten(FileId file);
   // This goes the same way to the file's holder. It refuses to shrink, and leaves tickets good.
   Task<Status> resize(FileId file, uint64_t size);
 

@@ -147,7 +147,8 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
     co_return fail(Code::invalid, "a host name must have 1 to {} bytes", max_host_name_bytes);
   }
   const HostIdentity identity{options.host_name, options.machine_id,
-                              new_key_for(options.host_name, runtime.random()), options.version};
+                              new_key_for(options.host_name, runtime.random()), options.version,
+                              options.upgrades};
   auto description = co_await attach(device, identity.key, options.restore_reservation,
                                      options.last_outline, options.mends);
   Status allowed = description ? ok() : fail(description.error());
@@ -206,6 +207,8 @@ std::string Volume::why_fenced() const {
 }
 Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
+const Superblock& Volume::superblock() const { return parts_->session.superblock(); }
+const Registry& Volume::registry() const { return parts_->registry; }
 
 Deadlines Volume::deadlines() const { return parts_->session.superblock().deadlines(); }
 VolumeOutline Volume::outline() const { return parts_->outline(); }
@@ -319,7 +322,8 @@ Task<Status> Volume::set_protected(FileId file, bool on) {
   return set_protection(parts_->session, parts_->registry, file, on);
 }
 
-Task<Result<std::unique_ptr<Handle>>> Volume::open(FileId file) {
+Task<Result<std::unique_ptr<Handle>>> Volume::open(FileId file, const LookAhead* ahead) {
+  if (ahead && ahead->mark.file == file) return parts_->images.open(ahead->mark, ahead->look);
   return parts_->images.open(file);
 }
 

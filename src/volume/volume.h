@@ -26,6 +26,7 @@ namespace atsfs {
 class LastingMemory;
 struct CommitNote;
 class FileLocks;
+class Registry;
 class Snapshots;
 class GrowthGate;
 struct LookAhead;
@@ -49,6 +50,7 @@ struct MountOptions {
   bool uses_the_settings_note = false;  // see claim/settings_note.h; only a simulation does not
   // A file that has snapshots is neither deleted nor replaced. Only a simulation allows that.
   bool keeps_snapshots = false;
+  bool upgrades = false;  // it switches its features on as it joins, if only that gets it a slot
   // Only a test plays another version.
   std::string version = version_of_this_program();
   Features known_features = Features::of_this_program();
@@ -122,6 +124,8 @@ class Volume {
   // For a request whose answer says that a lease has been given up. Never while a service starts.
   Task<> wait_for_end_of_adoption(FileId file);
   uint64_t volume_id() const;
+  const Superblock& superblock() const;
+  const Registry& registry() const;
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;
   StatusBoard& status_board();
@@ -143,7 +147,7 @@ class Volume {
   // No host can write, replace, rename or delete a protected file. Code::busy if one is writing it.
   Task<Status> set_protected(FileId file, bool on);
 
-  Task<Result<std::unique_ptr<Handle>>> open(FileId file);
+  Task<Result<std::unique_ptr<Handle>>> open(FileId file, const LookAhead* ahead = nullptr);
   // A suspended handle, from the token of an earlier incarnation of this host. No I/O.
   std::unique_ptr<Handle> restore(const Token& token);
   // Wakes such a handle after a restart, with its lease. If that fails, it stays suspended.

@@ -19,14 +19,16 @@ def run_benchmark(*arguments):
     "scenarios",
     [
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
-        "fleet-trim,mass-delete,send",
+        "fleet-trim,mass-delete,send,small-writes",
         "storm-snapshots,many-snapshots,night,volume-fills",
+        "storm-clones,clone,many-clones,clone-reads",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "host,storm-cold,storm-volatile,checkpoints",
         # It offers half of the rate that it has just reached, so its share of the cores must not change.
         pytest.param("storm-busy,storm", marks=pytest.mark.alone),
         "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs",
         "few-keys,many-deaths,power-cut,controller,restart-all",
+        "bad-week",
         "fleet,failures,handoff,restart,mount",
         "storm,storm-failing,one-image --front-ends file",
     ],
@@ -51,6 +53,15 @@ def test_quick_run_with_the_reserve(tmp_path, monkeypatch):
         assert row in table
 
 
+def test_benchmarks_that_take_turns_give_one_report(tmp_path):
+    command = [sys.executable, BENCH / "release.py", "space", "--quick", "--output", tmp_path]
+    printed = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    figures = json.loads((tmp_path / "space.json").read_text())
+    assert {title.split()[0] for title in figures} == {"fleet-trim", "mass-delete", "volume-fills"}
+    assert all(len(by_subject["atsfs"]["p99_ms"]) == 1 for by_subject in figures.values())
+    assert all(title in printed for title in figures)
+
+
 def test_a_disturbed_round_is_pointed_out_and_still_counts(tmp_path):
     for name, p99, stolen in (("calm", 1, 0), ("robbed", 9, 4.5)):
         ours = {"p99_ms": [p99], "stolen_percent": [stolen]}
@@ -63,7 +74,7 @@ def test_a_disturbed_round_is_pointed_out_and_still_counts(tmp_path):
 
 @pytest.mark.parametrize(
     "ours, verdict",
-    [([1, 1, 1.04], "met"), ([1, 1, 1.06], "met at the median"), ([1, 1.06, float("inf")], "MISSED")],
+    [([1, 1, 0.99], "met"), ([1, 1, 1.01], "met at the median"), ([1, 1.01, float("inf")], "MISSED")],
 )
 def test_verdict_on_the_number(ours, verdict, tmp_path):
     figures = {"storm fuse 1ms": {"atsfs": {"p99_ms": ours}, "thick": {"p99_ms": [1, 1, 1]}}}

@@ -25,7 +25,7 @@ class Count(NamedTuple):
 def count(commands):
     round_trips, last_end = 0, 0
     for command in sorted(commands, key=lambda command: command["time"]):
-        if command["sent_time"] >= last_end:
+        if command["has_ended"] and command["sent_time"] >= last_end:
             round_trips, last_end = round_trips + 1, command["time"]
     return Count(len(commands), round_trips)
 
@@ -53,7 +53,9 @@ class Meter:
         sent = list(filter(self._may_serve_a_request, self.lab.san.audit()))
         judged = {}
         for kind, spans in self._spans.items():
-            requests = [[command for command in sent if began <= command["sent_time"] <= ended]
+            # A command that outlasts its request costs the array, but nobody has waited for it.
+            requests = [[command | {"has_ended": command["time"] <= ended}
+                         for command in sent if began <= command["sent_time"] <= ended]
                         for began, ended in spans]
             judged[kind] = sorted(requests, key=count)[JUDGED]
         return judged

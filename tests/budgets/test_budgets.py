@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+from pathlib import Path
 
 import pytest
 from cast import create
@@ -18,14 +19,18 @@ BUDGETS = {
     "read of a hole": Count(1, 1),  # shows that the host is not fenced
     "overwrite": Count(1, 1),
     "first write": Count(3, 1),  # the data, and two copies of its record
+    "first write over a snapshot": Count(3, 1),  # the data, and two copies of its promise
     "part of a page": Count(2, 2),  # a read, and a compare-and-write
+    "next sector of a log": Count(1, 1),
     "qcow2 table": Count(2, 2),  # likewise, if one sector differs
     "fsync": Count(1, 1),
+    "first write and fsync": Count(3, 1),  # but the core flushes a volatile cache
     # These four are on the mount, three names deep.
     "stat": Count(14, 4),
     "stat in a listing": Count(19, 4),
-    "open": Count(18, 5),
-    "create": Count(19, 10),
+    "open": Count(15, 4),
+    "create": Count(18, 8),
+    "libvirt's first read": Count(1, 1),
     "stat of a file export": Count(3, 1),
     "open of a file export": Count(10, 5),
 }
@@ -107,6 +112,27 @@ def test_requests_for_data_keep_their_budgets(cast, front_end, cache, threads):
             disk.read(block)
         with meter.request("read of a hole"):
             disk.read(block + 100 * MiB)
+    for sector in range(REPEATS):
+        with meter.request("next sector of a log"):
+            disk.write(64 * KiB + sector * 512, 512)
+    meter.lab.atsfs("snapshot", "create", meter.host.mount / "image@s")
+    for block in range(0, REPEATS * MiB, MiB):
+        with meter.request("first write over a snapshot"):
+            disk.write(block)
+    assert beyond_budget(meter) == {}
+
+
+def test_a_read_of_a_clones_origin_costs_what_any_read_does(cast):
+    meter = Meter(cast, "protected", ["--workers=1", "--eager-workers"])
+    template, clone = meter.host.mount / "template", meter.host.mount / "clone"
+    template.write_bytes(b"x" * REPEATS * PAGE)
+    meter.lab.atsfs("snapshot", "create", f"{template}@ready")
+    meter.lab.atsfs("clone", f"{template}@ready", clone)
+    disk = File(cast.enter_context(doomed(clone, os.O_RDWR | os.O_DIRECT)))
+    disk.write(REPEATS * PAGE)
+    for page in range(REPEATS):
+        with meter.request("read"):
+            disk.read(page * PAGE)
     assert beyond_budget(meter) == {}
 
 
@@ -150,6 +176,22 @@ def test_requests_for_names_keep_their_budgets(cast, cache):
     assert beyond_budget(meter) == {}
 
 
+def test_a_header_is_there_when_libvirt_reads_it(cast):
+    meter = Meter(cast, "protected")
+    image, name = meter.host.mount / "image", Path("/proc/self/comm")
+    image.write_bytes(b"x" * MiB)
+    meter.lab.wait_for_release("image")
+    cast.callback(name.write_text, name.read_text().strip())
+    name.write_text("libvirtd")
+    for _ in range(REPEATS):
+        with opened(image, os.O_RDONLY | os.O_NONBLOCK) as probe:
+            assert [os.fstat(probe).st_size for _ in range(3)] == [MiB] * 3
+            with meter.request("libvirt's first read"):
+                assert os.read(probe, PAGE) == b"x" * PAGE
+        image.stat()  # by when the release has ended its view
+    assert beyond_budget(meter) == {}
+
+
 def test_the_meter_tells_commands_in_series_from_commands_side_by_side(cast):
     meter = Meter(cast, "protected")
     disk = new_disk(cast, meter, "mount")
@@ -158,3 +200,14 @@ def test_the_meter_tells_commands_in_series_from_commands_side_by_side(cast):
             disk.write(block)
             disk.read(block)
     assert beyond_budget(meter)["first write"][0] == Count(commands=4, round_trips=2)
+
+
+@pytest.mark.parametrize("threads", [["--workers=0"], ["--workers=1", "--eager-workers"]], ids=["core", "worker"])
+def test_a_write_vouches_for_its_fsync(cast, threads):
+    meter = Meter(cast, "protected", threads)
+    disk = new_disk(cast, meter, "file")
+    for block in range(0, REPEATS * MiB, MiB):
+        with meter.request("first write and fsync"):
+            disk.write(block)
+            disk.sync()
+    assert beyond_budget(meter) == {}

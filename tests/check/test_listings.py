@@ -27,6 +27,21 @@ def test_ls_lists_only_what_it_is_given(make_lab):
     assert lab.atsfs("ls", mount / "missing", check=False).returncode != 0
 
 
+def test_a_listing_of_sizes_agrees_with_the_full_one(make_lab):
+    lab = make_lab(hosts=1)
+    image = lab.hosts[0].mount / "a/vm"
+    image.parent.mkdir()
+    with image.open("wb", buffering=0) as held:
+        held.write(b"data")
+        lab.atsfs("snapshot", "create", f"{image}@one")
+        lab.atsfs("clone", f"{image}@one", image.with_name("clone"))
+        held.truncate(GiB)
+        sizes, full = lab.json("ls", lab.url, "--sizes")["files"], lab.json("ls")["files"]
+    assert [(file["path"], file["size_bytes"]) for file in sizes] == [("/a/clone", 4), ("/a/vm", GiB)]
+    assert all(brief.items() <= whole.items() for brief, whole in zip(sizes, full[1:]))
+    assert lab.atsfs("ls", image, "--sizes").stdout.split()[3:] == ["1", "GiB", "1", "MiB", "/a/vm"]
+
+
 def test_ls_refuses_a_holder_that_the_volume_does_not_know(make_lab):
     lab = make_lab(hosts=2)
     refused = lab.atsfs("ls", lab.url, "--holder", "h11", check=False)

@@ -6,7 +6,6 @@ import time
 import pytest
 from cast import NAMED_QEMU, outcome, place_of_write
 
-from known_issues import expect, known_issue
 from mounted import MiB, run
 
 LONGEST_PAUSE_OF_THE_JOURNAL = 1
@@ -129,6 +128,22 @@ def test_an_asynchronous_append_that_fails_leaves_no_zeros(cast):
     assert not zeros_after_a_failed_append(cast, os.O_APPEND, 0)
 
 
-@known_issue("nothing shows that its second piece belongs to an append")
 def test_an_asynchronous_append_by_a_flag_of_the_call_leaves_no_zeros(cast):
-    expect(not zeros_after_a_failed_append(cast, 0, os.RWF_APPEND), "its second MiB is in the file, behind zeros")
+    assert not zeros_after_a_failed_append(cast, 0, os.RWF_APPEND)
+
+
+@pytest.mark.parametrize("write", [
+    "libc.pwrite(f, b'B' * MiB, MiB, {} * MiB)", "requests.submit(WRITE, f, {} * MiB); requests.outcomes()"],
+    ids=["synchronous", "asynchronous"])
+def test_a_new_call_may_write_where_a_failed_one_would_have_ended(cast, write):
+    lab = cast.lab(hosts=1)
+    log = lab.hosts[0].mount / "log"
+    log.write_bytes(b"A" * MiB)
+    lab.wait_for_release(log.name)
+    writer = cast.holder(log, "os.O_RDWR | os.O_DIRECT", imports="floods").do("requests = Requests(1, MiB)")
+    lease = lab.json("inspect", lab.url, "lease", "/log")["records"][0]["sector"]
+    lab.san.fault("no-space", sectors=f"{lease}+1", count=1)
+    writer.do(write.format(1))
+    assert log.stat().st_size == MiB
+    writer.do(write.format(2))
+    assert log.stat().st_size == 3 * MiB

@@ -92,7 +92,8 @@ def test_a_read_into_a_locked_page_holds_up_no_other_user(cast, way):
         if way == "ended export":
             lab.atsfs("unexport", image, "--force", check=False)
         else:
-            assert wait_until(lambda: threads_waiting_for_a_page(host), "the answer to wait") == ["answers"]
+            assert wait_until(lambda: threads_waiting_for_a_page(host), "the answer to wait") in (
+                ["answers"], ["worker 1"])
         neighbour = cast.holder(host.mount / "neighbour").do("os.write(f, bytes(MiB))")
         assert neighbour.ask("sum(len(os.pread(f, MiB, 0)) for _ in range(20))") == 20 * MiB
 

@@ -161,3 +161,27 @@ def test_damage_fails_only_the_file_that_it_concerns(make_lab, record):
     (host.mount / "new").write_bytes(pattern("new", 2 * MiB))
     assert host.counters()["fences"] == 0
     assert lab.atsfs("check", lab.url, check=False).returncode != 0
+
+
+@pytest.mark.parametrize("record", ["lease", "inode", "root"])
+def test_so_it_does_on_a_host_that_mends(make_lab, record):
+    lab = make_lab(hosts=1)
+    host = lab.hosts[0]
+    for name in ("damaged", "sound"):
+        (host.mount / name).write_bytes(pattern(name, 2 * MiB))
+    host.stop()
+    copies = lab.json("inspect", lab.url, record, "/damaged")["records"]
+    rewrite_sectors(lab.san, [copy["sector"] for copy in copies], flip_a_bit)
+
+    host.start()
+    can_be_mended = record == "lease"  # no host remembers the inode, and both roots are gone
+    if can_be_mended:
+        assert (host.mount / "damaged").read_bytes() == pattern("damaged", 2 * MiB)
+    else:
+        with fails_with(errno.EIO):
+            (host.mount / "damaged").read_bytes()
+    assert "sound" in os.listdir(host.mount)
+    assert (host.mount / "sound").read_bytes() == pattern("sound", 2 * MiB)
+    (host.mount / "new").write_bytes(pattern("new", 2 * MiB))
+    assert host.counters()["fences"] == 0
+    assert (lab.atsfs("check", lab.url, check=False).returncode == 0) == can_be_mended

@@ -2,14 +2,16 @@
 
 import os
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
+from backups import send, take
 from cast import outcome
 from front_end import AVAILABLE, BUFFER, FILLED, NEXT, READ, TABLE, WRITE, FrontEnd
-from processes import wait_until
+from processes import program, wait_until
 
-from mounted import GiB, MiB
+from mounted import GiB, MiB, pattern
 
 PWRITE = "18 "
 LOCK_AS_QEMU = "fcntl.fcntl(f, fcntl.F_OFD_SETLK, struct.pack('hhqqi', fcntl.F_RDLCK, 0, 101, 1, 0))"
@@ -35,9 +37,9 @@ def starve(cast, lab):
     filler.process.kill()  # so that it takes only one block more
 
 
-def small_lab(cast):
+def small_lab(cast, **options):
     lab = cast.lab(size="1G", cache="protected", grace="600s", stale_window="600s",
-                   mount_options=["--zero-ahead=0"])
+                   mount_options=["--zero-ahead=0"], **options)
     image = lab.hosts[0].mount / "image"
     image.write_bytes(b"A" * 4096)
     os.truncate(image, GiB)
@@ -105,3 +107,25 @@ def test_a_socket_serves_reads_behind_more_waiting_writes_than_it_has_memory_for
     peer.resume()
     (host.mount / "filler").unlink()
     wait_until(lambda: all(status() == 0 for status in writes), "the writes", 120)
+
+
+def test_a_receive_outlasts_a_wait_for_space(cast):
+    """It locks its image as a guest does, so its writes are interrupted too."""
+    lab, image = small_lab(cast, region_size="256M")  # so that the peer has room for the whole copy
+    host, peer = lab.hosts
+    image.write_bytes(pattern("image", 16 * MiB + MiB // 2))
+    stream, copy = send(take(image, "a")), host.mount / "copy"
+    copy.touch()
+    with subprocess.Popen([program("atsfs"), "receive", copy], stdin=subprocess.PIPE) as receiver:
+        try:
+            receiver.stdin.write(stream[:-1])
+            files = Path(f"/proc/{receiver.pid}/fd")
+            wait_until(lambda: any(file.stat().st_size > 16 * MiB for file in files.iterdir()),
+                       "its copy of the stream to have its last block", 120)
+            starve(cast, lab)
+            receiver.stdin.write(stream[-1:])
+            receiver.stdin.close()
+            wait_until(lambda: "no free block is at hand" in host.log_text(), "a write to be interrupted", 120)
+        finally:
+            peer.resume()
+    assert receiver.returncode == 0 and copy.read_bytes() == image.read_bytes()

@@ -16,10 +16,12 @@ def test_a_lookup_sees_what_a_peer_did_after_a_stat_of_its_directory(new_lab, wi
     (there / "image").touch()
     (here / "other").mkdir()
     with opened(here, os.O_RDONLY) as directory, opened(here / "other", os.O_RDONLY) as other:
-        for size in range(1, 9):
+        for size in range(1, 17):
             os.fstat(other)
             os.fstat(directory)  # this reads the name that was last looked up there
             (there / "next").write_bytes(bytes(size))
+            if size > 8:  # a replaced file may be freed at once, and then the kernel looks again by itself
+                os.rename(there / "image", there / f"old{size}")
             os.rename(there / "next", there / "image")
             expected.append(((there / "image").stat().st_ino, size))
             with contextlib.suppress(OSError):

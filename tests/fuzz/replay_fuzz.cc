@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "layout/file.h"
-#include "layout/journal.h"
+#include "layout/promises.h"
 #include "layout/region.h"
 #include "layout/slot.h"
 #include "tests/fuzz/sample_volume.h"
@@ -36,6 +36,15 @@ JournalRecord any_record(FuzzedDataProvider& input, const Geometry& geometry, bo
   record.region_tenure =
       record_at<RegionRecord>(geometry.region(geometry.region_of(record.block))).tenure;
   record.value = number(3, UINT64_MAX);
+  if (record.is_about_a_promise()) {
+    const uint32_t first = record.count % pages_per_block, pages = number(2, max_promised_pages);
+    record.count = JournalRecord::count_of({first, first + pages});
+    if (record.is_valid(geometry) && input.ConsumeBool()) {  // it has been kept
+      Bytes data(promised_bytes(record));
+      SampleVolume::get().lun.read(first_promised_sector(record), data);
+      record.set_checksum(checksum_of_promised(data));
+    }
+  }
   return record;
 }
 

@@ -75,6 +75,11 @@ def test_hostile_neighbour_harms_neither_the_daemon_nor_another_guest(make_fleet
 
     with open(image, "rb") as on_own_mount:
         answered = sum(attack(path, random.Random(seed), on_own_mount) for seed in range(200))
+        # An attack hangs up in mid-flight, so a busy machine needs more of them to get as far.
+        for seed in range(200, 1000):
+            if answered > 500:
+                break
+            answered += attack(path, random.Random(seed), on_own_mount)
     assert answered > 500 and b"\xEE" in image.read_bytes()
     assert image.stat().st_size == 32 * 2**20
     machine.wait_for_progress().finish_load()

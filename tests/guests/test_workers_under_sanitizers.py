@@ -85,7 +85,7 @@ def use(disk, start, choose, steps, done):
 def test_workers_race_with_each_other_and_with_faults(make_lab, build):
     lab = make_lab(hosts=1, size="8G", cache="protected", latency="100us",
                    san_options={"portals": 2}, bin_directory=ROOT / build / "bin",
-                   mount_options=["--workers", "3", "--eager-workers"])
+                   mount_options=["--workers", "6", "--eager-workers"])
     (host,) = lab.hosts
     images = [host.mount / name for name in ("sealed", "unsealed", "mounted", "file")]
     for image in images:
@@ -120,6 +120,36 @@ def test_workers_race_with_each_other_and_with_faults(make_lab, build):
         for user in users:
             user.result()
     assert host.call("activity")["requests_on_workers"] > STEPS_BETWEEN_FAULTS
+    lab.stop_hosts()
+    assert "Sanitizer" not in host.log_text(), host.log_text()
+    lab.check()
+
+
+def test_quiet_workers_visit_the_core_and_flush_their_own_writes(make_lab):
+    lab = make_lab(hosts=1, size="8G", cache="protected", latency="100us",
+                   san_options={"portals": 2, "no_fua": True}, bin_directory=ROOT / "build-tsan" / "bin",
+                   mount_options=["--workers", "3", "--eager-workers"])
+    (host,) = lab.hosts
+    blocks = 400
+
+    def grow(disk, faults):
+        for block in range(blocks):
+            if block % 80 == 40 and faults:
+                kind, options = faults.pop()
+                lab.san.fault(kind, host.name, **options)
+            disk.write(block * MiB, block.to_bytes(4) * 1024)
+            disk.flush()
+        for block in range(blocks):
+            assert disk.read(block * MiB, 4096) == block.to_bytes(4) * 1024
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as threads:
+        disks = []
+        for name in ("first", "second"):
+            (host.mount / name).touch()
+            os.truncate(host.mount / name, blocks * MiB)
+            disks.append(Exported(stack, lab, host.mount / name, sealed=True))
+        list(threads.map(grow, disks, [FAULTS[:4], []]))
+    assert host.call("activity")["requests_on_workers"] > blocks
     lab.stop_hosts()
     assert "Sanitizer" not in host.log_text(), host.log_text()
     lab.check()

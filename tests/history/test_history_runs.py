@@ -412,3 +412,4 @@ def test_snapshots_and_rollbacks_under_random_faults(run):
     settings = Settings(hosts=4, seed=3, seconds=35, calm=10, fault_gap=2, pace=0.02, snapshots=2, **eager(2))
     history = passed(run(settings))
     assert history.tally["snapshots taken during writes"] > 0 and history.tally["rollbacks"] > 0
+    assert history.tally["clones"] > 0

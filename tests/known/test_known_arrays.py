@@ -31,15 +31,6 @@ def join_by_relay(cast, lab):
 
 
 @pytest.mark.compute
-@known_issue("dead hosts' keys fill the LUN, and each goes only when its host is needed")
-def test_a_fleet_that_boots_with_new_initiator_names_finds_room():
-    scenario = "hosts_that_boot_with_new_initiator_names_wait_for_room"
-    done = run(program("atsfs-sim"), "scenario", scenario, "--count", 3, check=False)
-    assert done.returncode == 0 or "an image was not writable for" in done.stderr, done.stderr
-    expect(done.returncode == 0, done.stderr)
-
-
-@pytest.mark.compute
 @known_issue("nothing stops a plain write that comes late")
 def test_timed_fencing_keeps_out_a_write_that_is_later_than_it_allows():
     done = run(program("atsfs-sim"), "scenario", "timed_fencing_fails_beyond_its_delay", check=False)
@@ -64,6 +55,40 @@ def test_writes_that_wait_for_a_handoff_are_refused_together():
 @pytest.mark.parametrize("seed", [536020592, 1036014853, 10036001164, 10036010492])
 def test_takeovers_come_neither_early_nor_late(seed):
     expect_green(seed)
+
+
+@pytest.mark.compute
+@known_issue("only the slots show who has ended, and what is used")
+@pytest.mark.parametrize("seed", [273648352, 1099660099, 373647132])
+def test_destroyed_slots_mislead_nobody(seed):
+    expect_green(seed)
+
+
+@pytest.mark.compute
+@known_issue("it waits only until the mending has failed")
+@pytest.mark.parametrize("seed", [1073647901, 473647997])
+def test_a_joiner_takes_no_name_beside_destroyed_slots(seed):
+    expect_green(seed)
+
+
+@pytest.mark.compute
+@known_issue("an event is the last trace of a life")
+@pytest.mark.parametrize("seed", [79648349, 573647418])
+def test_destroyed_events_cost_nothing(seed):
+    expect_green(seed)
+
+
+@pytest.mark.compute
+@known_issue("only its holder remembers a lease")
+@pytest.mark.parametrize("seed", [1079647857, 1073650698, 99660018, 299647146])
+def test_a_dead_hosts_lease_is_mended_whole(seed):
+    expect_green(seed)
+
+
+@pytest.mark.compute
+@known_issue("it reads a lease and its inode one after the other")
+def test_a_stalled_mender_takes_no_new_file_for_damage():
+    expect_green(73649807)
 
 
 @known_issue("guest data has no checksum")

@@ -10,7 +10,7 @@ from lab_host import Host
 from mounted import MiB, opened, run
 from operations.test_limit import Exported
 from operations.test_tenants import sparse
-from processes import ROOT
+from processes import ROOT, program
 from san import San
 
 
@@ -30,6 +30,12 @@ def test_the_guide_imports_a_vmware_disk_and_cp_does_not_pretend_to(make_lab, tm
     with opened(mount / "web.raw", os.O_RDONLY) as image:
         assert os.pread(image, MiB, 100 * MiB) == bytes([7]) * MiB and os.fstat(image).st_blocks * 512 <= 2 * MiB
     lab.atsfs("cp", tmp_path / "web-flat.vmdk", mount / "flat.raw")
+
+
+def test_cp_makes_no_file_of_a_dash(tmp_path):
+    (tmp_path / "image").write_text("data")
+    refusal = run(program("atsfs"), "cp", "image", "-", cwd=tmp_path, check=False)
+    assert refusal.returncode == 1 and "atsfs send" in refusal.stderr and os.listdir(tmp_path) == ["image"]
 
 
 def test_a_copy_that_was_taken_under_a_writer_is_mounted_beside_the_original(make_lab):

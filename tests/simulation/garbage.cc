@@ -45,9 +45,10 @@ std::map<LogicalBlock, Versions> versions_of(SimulatedCluster& cluster, const Ro
 }
 
 // Versions that have the same viewers need one block between them, and none if nobody reads them.
+// What a cloned snapshot sees is not merged.
 // One with no pages was left by a failed write, which makes no collection due.
 uint64_t spare_blocks(const Versions& versions, const std::vector<Sight>& sights,
-                      bool& awaits_a_block) {
+                      const std::vector<Sight>& cloned, bool& awaits_a_block) {
   std::set<Block> read;
   for (const Sight& sight : sights) {
     for (const PageSource& source : resolve(versions, sight, PageRun::whole())) {
@@ -63,26 +64,39 @@ uint64_t spare_blocks(const Versions& versions, const std::vector<Sight>& sights
     if (!version.entry.is_live()) {
       with_zeros.insert(audience);
     } else if (!version.mask.is_empty()) {
-      const bool is_needed =
-          read.contains(version.entry.block()) && with_a_block.insert(audience).second;
+      const bool is_cloned =
+          std::ranges::any_of(cloned, [&](const Sight& sight) { return sight.has(version.epoch); });
+      const bool is_needed = read.contains(version.entry.block()) &&
+                             (is_cloned || with_a_block.insert(audience).second);
       spare += !is_needed;
-      awaits_a_block |= is_needed && with_zeros.contains(audience);
+      awaits_a_block |= is_needed && !is_cloned && with_zeros.contains(audience);
     }
   }
   return spare;
 }
 
-void add_file(SimulatedCluster& cluster, const RootPage& root, Garbage& garbage) {
-  const auto table = peek<SnapshotTable>(cluster, root.table_address(), root.file);
+void add_file(SimulatedCluster& cluster, const RootPage& root, bool is_linked,
+              const std::vector<CloneOrigin>& origins, Garbage& garbage) {
+  const auto table = root.has_table ? peek<SnapshotTable>(cluster, root.table_address(), root.file)
+                                    : SnapshotTable{.epoch = root.newest_epoch};
+  garbage.flattenings += is_linked && root.is_flattening && table && !table->may_have_clones();
   // What a death between a cut and its seal has left is for the file's next writer to notice.
   if (!table || (root.newest_epoch > table->epoch && !root.collection_due)) return;
-  std::vector<Sight> sights{Sight::of_image(*table)};
-  for (const SnapshotRow& row : table->snapshots) sights.push_back(Sight::of(*table, row.epoch));
+  std::vector<Sight> sights, cloned;
+  if (is_linked) sights.push_back(Sight::of_image(*table));
+  for (const SnapshotRow& row : table->snapshots) {
+    sights.push_back(Sight::of(*table, row.epoch));
+    if (row.state != SnapshotState::plain) cloned.push_back(sights.back());
+    garbage.collections_due += (row.state == SnapshotState::closing || !is_linked) &&
+                               std::ranges::count(origins, CloneOrigin{root.file, row.epoch}) == 0;
+  }
+  if (root.is_flattening && is_linked) return;  // its copies are merged once that has ended
   bool awaits_a_block = false;
   for (const auto& [logical, versions] : versions_of(cluster, root)) {
-    garbage.blocks += spare_blocks(versions, sights, awaits_a_block);
+    garbage.blocks += spare_blocks(versions, sights, cloned, awaits_a_block);
   }
-  garbage.collections_due += root.collection_due && !awaits_a_block;
+  garbage.collections_due +=
+      root.collection_due && !awaits_a_block && !table->has(SnapshotState::closing);
   garbage.branches += table->branches.size();
 }
 
@@ -90,15 +104,21 @@ void add_file(SimulatedCluster& cluster, const RootPage& root, Garbage& garbage)
 
 Garbage find_garbage(SimulatedCluster& cluster) {
   const Geometry& geometry = cluster.geometry();
-  Garbage garbage;
+  std::vector<CloneOrigin> origins;
+  std::map<FileId, bool> files;  // and whether each is linked
   for (FileIndex index; index.value < geometry.files; ++index) {
     Bytes pair(2 * sector_bytes);
     cluster.array().peek(geometry.lease(index), pair);
     const Result<FileRecords> records = decode_file(pair, geometry, index);
-    if (!records || !records->is_linked() || records->inode.kind == FileKind::directory) continue;
-    const auto root =
-        peek<RootPage>(cluster, root_address(geometry, index), {index, records->lease.generation});
-    if (root && root->has_table) add_file(cluster, *root, garbage);
+    if (!records || !records->lease.in_use || records->inode.kind == FileKind::directory) continue;
+    files[{index, records->lease.generation}] = records->is_linked();
+    origins.push_back(records->lease.origin);
+  }
+  Garbage garbage;
+  for (const auto& [file, is_linked] : files) {
+    if (!is_linked && std::ranges::count(origins, file, &CloneOrigin::file) == 0) continue;
+    const auto root = peek<RootPage>(cluster, root_address(geometry, file.index), file);
+    if (root && root->has_index()) add_file(cluster, *root, is_linked, origins, garbage);
   }
   return garbage;
 }

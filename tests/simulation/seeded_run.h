@@ -35,6 +35,12 @@ constexpr bool has_reserve(uint64_t seed) { return seed % 100'000'000 / 10'000'0
 // In the last tenth of each hundred million, files have snapshots.
 constexpr bool has_snapshots(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 9; }
 
+// Two of its millions have clones too.
+constexpr bool has_clones(uint64_t seed) { return seed % 100'000'000 / 2'000'000 == 47; }
+
+// Its ninth million has clones as well, and guests that make many first writes over older data.
+constexpr bool has_many_promises(uint64_t seed) { return seed % 100'000'000 / 1'000'000 == 98; }
+
 // In the seventh, hosts have more sessions than their share of keys, and seldom a verdict.
 constexpr bool has_few_keys(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 6; }
 

@@ -6,21 +6,18 @@ import pytest
 from campaign import CORES, run_campaign
 from simulator import BROKEN_PROMISE, MUTATIONS, ROOT, attempt, program, rare_paths_of, run
 
-from known_issues import expect, known_issue
-
 pytestmark = pytest.mark.compute
 
 CATALOGUE = run("list")[0]
 BREAKS_P3 = "timed_fencing_fails_beyond_its_delay"
 TOO_LONG_FOR_CI = "scale_to_256_hosts"
-KNOWN_ISSUE = "hosts_that_boot_with_new_initiator_names_wait_for_room"  # tests/known/ runs it
-SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, TOO_LONG_FOR_CI, KNOWN_ISSUE)]
+SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, TOO_LONG_FOR_CI)]
 LONG_ERRORS = 1_000_000_000  # see seeded_run.h
 RESERVE = 50_000_000
 FILLED_JOURNALS = RESERVE + 9_000_000
 BAD_SECTORS = 70_000_000
 SNAPSHOTS = 90_000_000
-SLOW_ABORT_BESIDE_TWO_VICTIMS = 3533728
+CLONES = 94_000_000
 TIMED = 10_000_000_000
 # A seed has only so many faults. So a new kind of fault needs more seeds, or the others get rarer.
 THOUSANDS = [1, 1001, 2001, 3001, LONG_ERRORS + 1, LONG_ERRORS + 1001, LONG_ERRORS + 2001,
@@ -64,6 +61,20 @@ def test_seeds_with_snapshots(first):
     assert summary.totals["seeds"] == 400 and summary.reached["snapshot_was_read"] > 300
 
 
+@pytest.mark.parametrize("first", [CLONES + 1, LONG_ERRORS + CLONES + 1])
+def test_seeds_with_clones(first):
+    summary = run_campaign(program(), first, 80, JOBS)
+    assert summary.failures == {}
+    assert summary.totals["seeds"] == 80 and summary.reached["clone_was_cloned"] > 10
+
+
+@pytest.mark.parametrize("first", [SNAPSHOTS + 8_000_001, LONG_ERRORS + SNAPSHOTS + 8_000_001])
+def test_seeds_with_many_promises(first):
+    summary = run_campaign(program(), first, 50, JOBS)
+    assert summary.failures == {}
+    assert summary.totals["seeds"] == 50 and "change_waited_for_an_own" in summary.reached
+
+
 @pytest.mark.parametrize("first", [BAD_SECTORS + 1, LONG_ERRORS + BAD_SECTORS + 1])
 def test_seeds_with_bad_sectors(first):
     summary = run_campaign(program(), first, 200, JOBS)
@@ -79,15 +90,7 @@ def test_seeds_under_sanitizers():
 def test_seeds_that_once_failed():
     for seed in regression_seeds():
         run("seeds", "--seed", seed)
-        if seed != SLOW_ABORT_BESIDE_TWO_VICTIMS:
-            run("seeds", "--seed", seed, "--without-workers")
-
-
-@known_issue("each of two takeovers sends its own reset again, for as long as the array answers none")
-def test_two_takeovers_share_their_resets_while_an_abort_is_slow():
-    result = attempt("seeds", "--seed", SLOW_ABORT_BESIDE_TWO_VICTIMS, "--without-workers")
-    assert result.returncode == 0 or "reset the LUN with no cause" in result.stderr, result.stderr
-    expect(result.returncode == 0, result.stderr)
+        run("seeds", "--seed", seed, "--without-workers")
 
 
 def test_a_seed_gives_the_same_run_in_another_process_and_build():

@@ -37,6 +37,15 @@ class Machine(Host):
                    f"{self.name} to mount", 180)
         return self.is_running()
 
+    def mounts_once_vouched_for(self):
+        """It is refused for a missing record, and then the operator vouches."""
+        assert not self.mounts() and "mount once with --no-old-writes" in self.log_tail(1)
+        self.options.append("--no-old-writes")
+        try:
+            return self.mounts()
+        finally:
+            self.options.remove("--no-old-writes")
+
     def lose_power(self):
         self.remove()
         subprocess.run(["find", self.directory / "boot", self.run_directory, "-mindepth", "1", "-delete"], check=True)

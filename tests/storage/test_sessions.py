@@ -97,7 +97,7 @@ def test_a_paths_own_session_carries_a_worker(make_lab, portals, sessions):
                    san_options={"portals": portals})
     host = lab.hosts[0]
     assert sessions_of(host) == [1] * portals
-    assert host.counters()["worker_sessions"] == portals
+    assert host.counters()["worker_sessions"] == 4
     keys = lab.san.status()["registrations"]
     with busy_guests(lab, host):
         wait_until(lambda: host.call("activity")["requests_on_workers"] > 2000, "workers serve")

@@ -50,7 +50,9 @@ struct Wire {
   void admit(const Admission& admission) {
     inbox.use(admission.terms.digests);
     outbox.use(admission.terms.digests);
-    session.emplace(admission, 0, outbox, [this](Call& call) { finished.push_back(&call); });
+    session.emplace(
+        admission, 0, outbox, [this](const Reply& reply) { arrived.push_back(reply); },
+        [this](Call& call) { finished.push_back(&call); });
   }
 
   // Skips the login.
@@ -72,6 +74,7 @@ struct Wire {
   Outbox outbox;
   std::optional<LoginPhase> login_phase;
   std::optional<FullFeaturePhase> session;
+  std::vector<Reply> arrived;
   std::vector<Call*> finished;
 };
 

@@ -36,7 +36,21 @@ Task<Result<Catalog>> Catalog::read(const Reader& reader) {
     }
   };
   CO_TRY(co_await reader.scan({geometry.file_table, 2 * uint64_t(geometry.files)}, keep));
+  catalog.find_kept_origins();
   co_return catalog;
+}
+
+void Catalog::find_kept_origins() {
+  for (const auto& [index, file] : files_) {
+    if (!file.is_in_use() || (!file.is_linked() && !file.is_damaged())) continue;
+    for (CloneOrigin next = file.lease->record.origin; next != CloneOrigin{};) {
+      const CatalogEntry& origin = at(next.file.index);
+      const bool is_deleted = origin.is_in_use() && !origin.is_linked() && !origin.is_damaged();
+      if (!is_deleted || id_of(next.file.index) != next.file) break;
+      if (!kept_origins_.insert(next.file.index).second) break;
+      next = origin.lease->record.origin;
+    }
+  }
 }
 
 const CatalogEntry& Catalog::at(FileIndex index) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "check/reading/reader.h"
@@ -38,11 +39,16 @@ class Catalog {
   // The generation is the inode's if the lease is lost.
   FileId id_of(FileIndex index) const;
   bool is_linked_directory(FileId id) const;
+  // It has been deleted, and stays for a clone that has not.
+  bool is_a_kept_origin(FileIndex index) const { return kept_origins_.contains(index); }
   // "/vms/web.raw", or "file 17" for one whose names do not lead to the root.
   std::string path_of(FileIndex index) const;
 
  private:
+  void find_kept_origins();
+
   std::map<FileIndex, CatalogEntry> files_;
+  std::set<FileIndex> kept_origins_;
 };
 
 }  // namespace atsfs::check

@@ -4,11 +4,11 @@
 #include <atomic>
 
 #include "base/task_group.h"
+#include "check/reading/gathered_reads.h"
 
 namespace atsfs::check {
 namespace {
 
-constexpr size_t parallel_reads = 16;
 constexpr uint64_t piece_sectors = MiB / sector_bytes;
 constexpr uint8_t unreadable_byte = 0xBD;
 
@@ -62,10 +62,10 @@ bool is_unreadable(std::span<const uint8_t> sectors) {
   return false;
 }
 
-Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work) {
+Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work, size_t at_once) {
   uint64_t next = 0;
   TaskGroup workers(runtime);
-  for (size_t worker = 0; worker < parallel_reads && next < count; ++worker) {
+  for (size_t worker = 0; worker < at_once && next < count; ++worker) {
     workers.spawn(work_through(next, count, work));
   }
   co_return co_await workers.join();
@@ -163,6 +163,16 @@ Reader Reader::with(Features features, uint64_t drains_on) const {
   return reader;
 }
 
+Reader Reader::gathering() const {
+  Reader reader = *this;
+  reader.gathered_ = std::make_shared<GatheredReads>(runtime(), device(), parallel_reads);
+  return reader;
+}
+
+Task<Status> Reader::read(Sector first, std::span<uint8_t> into) const {
+  return gathered_ ? gathered_->read(first, into) : read_sectors(device(), first, into);
+}
+
 Task<Status> Reader::scan(Extent extent, SectorVisitor visit) const {
   IndexedWork work = [&](uint64_t piece) { return scan_piece(extent, piece, visit); };
   co_return co_await for_each_index(runtime(), divide_up(extent.sectors, piece_sectors), work);
@@ -172,7 +182,7 @@ Task<Status> Reader::scan_piece(Extent extent, uint64_t piece, const SectorVisit
   const Sector first = extent.first + piece * piece_sectors;
   const uint64_t sectors = std::min(piece_sectors, extent.sectors - piece * piece_sectors);
   Bytes bytes(sectors * sector_bytes);
-  CO_TRY(co_await read_sectors(device(), first, bytes));
+  CO_TRY(co_await read(first, bytes));
   for (uint64_t index = 0; index < sectors; ++index) {
     visit(first + index, std::span(bytes).subspan(index * sector_bytes, sector_bytes));
   }

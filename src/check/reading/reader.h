@@ -35,9 +35,14 @@ Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> into)
 uint64_t count_of_answered_reads();  // of that function, in this process; any thread may ask
 bool is_unreadable(std::span<const uint8_t> sectors);  // any of them
 
+inline constexpr size_t parallel_reads = 16;
+
 // Runs work(0) to work(count - 1), several at a time, and stops at the first failure.
 using IndexedWork = std::function<Task<Status>(uint64_t index)>;
-Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work);
+Task<Status> for_each_index(Runtime& runtime, uint64_t count, IndexedWork work,
+                            size_t at_once = parallel_reads);
+
+class GatheredReads;
 
 class Reader {
  public:
@@ -76,6 +81,10 @@ class Reader {
   const std::vector<Flaw>& flaws() const { return flaws_; }
   bool has_its_copy() const { return flaws_.empty() || flaws_[0].address == superblock_address; }
 
+  // For many small reads at once: see gathered_reads.h.
+  Reader gathering() const;
+  Task<Status> read(Sector first, std::span<uint8_t> into) const;
+
   // Visits each sector once, in no fixed order.
   using SectorVisitor = std::function<void(Sector address, std::span<const uint8_t> bytes)>;
   Task<Status> scan(Extent extent, SectorVisitor visit) const;
@@ -96,6 +105,7 @@ class Reader {
 
   Runtime* runtime_;
   Device* device_;
+  std::shared_ptr<GatheredReads> gathered_;
   VolumeDescription volume_;
   std::array<Superblock, 2> as_opened_;
   std::vector<Flaw> flaws_;

@@ -51,10 +51,7 @@ Task<Status> add_other_traces(const Wreck& wreck, Generations& generations) {
 FileFate fate_of(FileId id, const Catalog& catalog) {
   const CatalogEntry& entry = catalog.at(id.index);
   FileFate fate{.id = id, .path = catalog.path_of(id.index)};
-  if (entry.lease) {
-    fate.lost_data = entry.lease->record.damaged;
-    fate.tenure = entry.lease->record.tenure;
-  }
+  if (entry.lease) fate.tenure = entry.lease->record.tenure;
   if (entry.inode && entry.inode->stamp.version != 0 &&
       entry.inode->record.generation == id.generation) {
     fate.inode = entry.inode->record;

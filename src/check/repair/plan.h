@@ -7,6 +7,7 @@
 
 #include "check/reading/catalog.h"
 #include "check/reading/maps.h"
+#include "check/repair/verdicts.h"
 
 namespace atsfs::check {
 
@@ -91,6 +92,17 @@ struct FileFate {
   bool gives_up = false;
   bool lost_data = false;
   Tenure tenure;  // the highest that it is known to have had
+  bool needs_tidying = false;
+
+  // See plan_origins(). Until that has decided, a walk over the maps notes here what it finds.
+  bool is_kept_for_clones = false;  // it is not `is_deleted`, but has no name
+  CloneOrigin origin;
+  FileState::Origin state_of_origin = FileState::Origin::none;
+  uint64_t size = 0, origins_size = 0;
+  std::optional<SnapshotTable> table;
+  bool has_lost_its_table = false;
+
+  bool needs_a_name() const { return !is_deleted && !is_kept_for_clones; }
 };
 using Fates = std::map<FileIndex, FileFate>;
 

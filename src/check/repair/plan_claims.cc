@@ -62,7 +62,9 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
     const bool loses_readers = drop_lost_readers(wreck, amended);
     if (gains_a_root) plan.say("record in the lease of {} that it has a root page", file.path);
     if (loses_readers) plan.say("clear the readers of {} whose slots are lost", file.path);
-    if (!gains_a_root && !loses_readers) return;
+    const bool had_another_origin = std::exchange(amended.origin, file.origin) != file.origin;
+    if (had_another_origin) plan.say("correct the origin in the lease of {}", file.path);
+    if (!gains_a_root && !loses_readers && !had_another_origin) return;
     return plan.put(Stage::claims, amended, wreck.geometry().lease(index), old);
   } else {
     plan.say("write a new lease for {}", file.path);
@@ -71,7 +73,9 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
   LeaseRecord lease{.generation = file.id.generation + file.is_deleted,
                     .in_use = !file.is_deleted,
                     .tenure = file.tenure + 1,
-                    .has_root = file.has_root};
+                    .tidy_due = file.needs_tidying,
+                    .has_root = file.has_root,
+                    .origin = file.origin};
   if (!file.is_deleted) {
     lease.last_holder = tag_of_a_repair;
     lease.last_held_in = lease.tenure;
@@ -83,7 +87,7 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
 void plan_free_files(const Wreck& wreck, const Fates& fates, Plan& plan) {
   for (const auto& [index, entry] : wreck.catalog.files()) {
     auto fate = fates.find(index);
-    if (fate != fates.end() && !fate->second.is_deleted) continue;
+    if (fate != fates.end() && fate->second.needs_a_name()) continue;
     if (entry.inode && (fate == fates.end() || !entry.inode->record.linked)) continue;
     plan.say("clear the inode of file {}", index);
     const InodeRecord inode{.generation = wreck.catalog.id_of(index).generation};

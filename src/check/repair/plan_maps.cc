@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "check/repair/kept_promises.h"
 #include "check/repair/planners.h"
 
 namespace atsfs::check {
@@ -32,14 +33,23 @@ class MapPlanner {
   BlockSet free() const { return unclaimed_of(marked_free_); }
   bool has_found_a_leak() const { return leaked().count() > 0; }
 
+  bool looks_for_origins = false;  // for plan_origins(), whose decisions it otherwise follows
   bool has_lost_a_page = false;
   BlockSet used, contested;
   std::set<std::string> claimants;  // of the blocks to give up
 
  private:
+  using Lease = FileState::Lease;
+  using Journal = FileState::Journal;
+
   struct Unapplied {
     Incarnation writer;
     Records records;
+    FileState state;
+
+    void note(Journal found, bool applies) {
+      if (applies) state.journal = std::max(state.journal, found);
+    }
   };
 
   BlockSet unclaimed_of(BlockSet blocks) const {
@@ -58,27 +68,29 @@ class MapPlanner {
     return journal.is_broken || journal.may_be_wiped;
   }
 
-  // Or it never wrote a record: with its slot gone, nothing tells the two apart.
-  bool has_lost_its_journal(Incarnation host) const {
-    const bool has_a_ring = host.slot.value < wreck_.geometry().host_slots;
-    if (!host || !has_a_ring || wreck_.registry.slot(host.slot)) return false;
-    const auto journal = wreck_.journals.find(host.slot);
-    return journal == wreck_.journals.end() || journal->second.host.number < host.number;
-  }
-
-  Unapplied records_under(const LeaseRecord& lease, FileFate& file) const {
-    Unapplied result{lease.writer};
-    file.lost_data |= !lease.background && has_lost_its_journal(lease.writer);
+  Unapplied records_under(const LeaseRecord& lease, const FileFate& file) const {
+    const Incarnation writer = lease.writer;
+    Unapplied result{writer};
+    FileState& state = result.state;
+    if (writer) state.lease = lease.background ? Lease::tidying : Lease::writing;
+    if (writer && writer.slot.value < wreck_.geometry().host_slots) {
+      const auto ring = wreck_.journals.find(writer.slot);
+      if (ring == wreck_.journals.end() || ring->second.host.number < writer.number)
+        state.journal = Journal::missing;
+      if (!wreck_.registry.slot(writer.slot)) state.slot = FileState::Slot::lost;
+    }
     for (const auto& [slot, journal] : wreck_.journals) {
       if (journal.was_replayed) continue;
-      // A lease that has gone back in time no longer says whose records count.
       const auto later = journal.records.upper_bound({file.id.index, lease.tenure});
-      file.lost_data |= later != journal.records.end() && later->first.first == file.id.index;
-      if (lease.writer != journal.host) continue;
-      file.lost_data |= is_incomplete(journal);
+      if (later != journal.records.end() && later->first.first == file.id.index)
+        state.lease = Lease::outdated;
+      if (writer != journal.host) continue;
       const auto found = journal.records.find({file.id.index, lease.tenure});
       if (found != journal.records.end()) result.records = found->second;
+      result.note(Journal::has_records, !result.records.empty());
+      result.note(Journal::incomplete, is_incomplete(journal));
     }
+    if (lease.damaged) state.lease = Lease::marked;
     return result;
   }
 
@@ -92,25 +104,26 @@ class MapPlanner {
       return !root || tenure > root->applied_tenure ||
              records.back().sequence >= root->applied_sequence;
     };
-    Unapplied result;
+    Unapplied result{.state = {.lease = Lease::lost}};
+    if (!root && file.id.generation > 1) result.state.root = FileState::Root::anyones;
     for (const auto& [slot, journal] : wreck_.journals) {
       // That host may have held it.
-      file.lost_data |= is_incomplete(journal) && !journal.was_replayed;
+      result.note(Journal::incomplete, is_incomplete(journal) && !journal.was_replayed);
       for (auto next = journal.records.lower_bound({file.id.index, first});
            next != journal.records.end() && next->first.first == file.id.index; ++next) {
         const Tenure tenure = next->first.second;
         if (journal.was_replayed) {
-          file.lost_data |= root_lacks(tenure, next->second);
+          result.note(Journal::skipped, root_lacks(tenure, next->second));
         } else if (tenure >= file.tenure) {
           // Nothing says which of two lives with one tenure was the later.
-          file.lost_data |= tenure == file.tenure && !result.records.empty();
+          result.note(Journal::ambiguous, tenure == file.tenure && !result.records.empty());
           file.tenure = tenure;
-          result = {journal.host, next->second};
+          result.writer = journal.host;
+          result.records = next->second;
         }
       }
     }
-    const bool may_be_a_predecessors = !root && file.id.generation > 1;
-    file.lost_data |= may_be_a_predecessors && !result.records.empty();
+    result.note(Journal::has_records, !result.records.empty());
     return result;
   }
 
@@ -260,8 +273,11 @@ class MapPlanner {
     if (root.page.has_table) {
       // A lost table is replaced by an empty one. The file then shows every version, even those
       // that a rollback had left behind, which is why it counts as having lost data.
-      CO_ASSIGN(const auto table, co_await read_snapshot_table(wreck_.reader, root));
-      if (mend_copies(file, table) && !file.is_deleted) {
+      CO_ASSIGN(auto table, co_await read_snapshot_table(wreck_.reader, root));
+      file.has_lost_its_table = table.mirror == Mirror::lost;
+      if (looks_for_origins) file.table = table.page;
+      const bool is_amended = file.table && std::exchange(table.page, *file.table) != *file.table;
+      if ((mend_copies(file, table) || is_amended) && !file.is_deleted) {
         plan_.put(table);
         ++walk.pages_changed;
       }
@@ -284,12 +300,17 @@ class MapPlanner {
   }
 
   Task<Status> plan_file(FileFate& file) {
-    CO_ASSIGN(const Unapplied unapplied, co_await records_for(file));
-    const Records records = unapplied.records;
+    CO_ASSIGN(Unapplied unapplied, co_await records_for(file));
+    CO_ASSIGN(const auto settled, co_await settle_promises(wreck_.reader, unapplied.records));
+    unapplied.note(Journal::incomplete, settled.is_in_doubt);
+    const Records records = settled.records;
     const Tenure tenure = file.tenure;  // of those records
     outrank_journals(file);
     const bool had_root = wreck_.catalog.at(file.id.index).has_root();
     CO_ASSIGN(auto root, co_await read_root(wreck_.reader, file.id, had_root, records));
+    if (root.mirror == Mirror::lost) unapplied.state.root = FileState::Root::lost;
+    unapplied.state.origin = file.state_of_origin;
+    file.lost_data |= verdict_on(unapplied.state) == Verdict::set_aside;
     // An earlier repair frees discarded blocks with no new tenure, so the records bring them back.
     const bool are_discards_freed = !root.journal_is_ahead && root.page.discarded_blocks == 0;
     EntryCounts counts;
@@ -310,14 +331,15 @@ class MapPlanner {
       }
     }
     CO_TRY(co_await plan_planes({file, records, are_discards_freed, counts, leaves_changed}, root));
+    // An old leaf, such as an array may bring back, is given away only by the root's count.
+    file.lost_data |= counts.live < root.page.live_blocks;
+    root_changed |= mend_origin(file, root);
     if (file.is_deleted) {
       if (root.version != 0) plan_.put(emptied(root, file.id, tenure, records));
       co_return ok();
     }
     file.has_content = root.page.size > 0 || counts.live > 0 || root.mirror == Mirror::lost ||
                        root.page.map_block_count() + root.page.index_block_count() > 0;
-    // An old leaf, such as an array may bring back, is given away only by the root's count.
-    file.lost_data |= counts.live < root.page.live_blocks;
     if (root.journal_is_ahead) {  // or a second run would count the records twice
       root.page.applied_tenure = tenure;
       root.page.applied_sequence = records.back().sequence + 1;
@@ -326,11 +348,27 @@ class MapPlanner {
     root_changed |= name_last_writer(file, unapplied, tenure, root);
     root_changed |= !had_root && root.version != 0;  // the lease is about to vouch for both copies
     if (root_changed) plan_.put(root);
+    file.needs_tidying = root.page.collection_due || root.page.is_flattening;
     file.has_root = root_changed || root.version != 0;
     if (root_changed || leaves_changed > 0) {
       plan_.say("rewrite {} of the map pages of {}", root_changed + leaves_changed, file.path);
     }
     co_return ok();
+  }
+
+  // The root page says what a clone reads from. If that is lost, its lease does.
+  bool mend_origin(FileFate& file, Root& root) const {
+    const CatalogEntry& entry = wreck_.catalog.at(file.id.index);
+    const bool is_lost = root.mirror == Mirror::lost;
+    RootPage& page = root.page;
+    if (looks_for_origins)
+      file.origin = is_lost && entry.is_in_use() ? entry.lease->record.origin : page.origin;
+    if (is_lost && file.origin != CloneOrigin{}) {
+      page.size = std::max(page.size, file.origins_size);
+      page.mapped_end = std::max(page.mapped_end, page.size_in_blocks());
+    }
+    file.size = std::max(page.size, page.mapped_end.value * block_bytes);
+    return std::exchange(page.origin, file.origin) != file.origin;
   }
 
   // If its lease and inode were lost one day, the page would claim blocks that others have by then.
@@ -369,7 +407,9 @@ class MapPlanner {
     page.newest_epoch = std::max(page.newest_epoch, counts.newest_epoch);
     page.live_blocks = counts.live;
     page.discarded_blocks = 0;
-    page.mapped_end = counts.live_end;
+    // A clone's also covers what shows through from its origin.
+    page.mapped_end =
+        std::max(counts.live_end, page.has_origin() ? page.mapped_end : LogicalBlock{});
     return wrong;
   }
 
@@ -382,9 +422,18 @@ class MapPlanner {
 
 }  // namespace
 
+Task<Result<Fates>> origins_in_maps(const Wreck& wreck, Fates fates, const BlockSet& to_give_up) {
+  Plan unused(wreck.geometry());
+  MapPlanner look(wreck, fates, to_give_up, unused);
+  look.looks_for_origins = true;
+  CO_TRY(co_await look.run());
+  co_return fates;
+}
+
 Task<Result<BlockSet>> blocks_in_maps(const Wreck& wreck, Fates fates) {
   const BlockSet nothing;
   Plan unused(wreck.geometry());
+  CO_TRY(co_await decide_on_origins(wreck, fates, nothing));
   MapPlanner planner(wreck, fates, nothing, unused);
   CO_TRY(co_await planner.run());
   co_return std::move(planner.used);
@@ -414,6 +463,7 @@ Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan) {
   if (trial.has_found_a_leak()) {
     for (auto& [index, fate] : fates) fate.lost_data |= has_no_lease(index);
   }
+  CO_TRY(co_await decide_on_origins(wreck, fates, trial.contested));
   MapPlanner planner(wreck, fates, trial.contested, plan);
   CO_TRY(co_await planner.run());
   if (planner.contested.count() > 0) {

@@ -85,7 +85,7 @@ class NamePlanner {
 
   void find_homeless() {
     for (const auto& [index, file] : fates_) {
-      if (file.is_deleted || index == root_directory.index) continue;
+      if (!file.needs_a_name() || index == root_directory.index) continue;
       if (const char* reason = reason_to_move(file)) homeless_[index] = reason;
     }
     for (auto& [index, file] : fates_) {
@@ -94,7 +94,7 @@ class NamePlanner {
       homeless_.erase(index);
     }
     for (const auto& [index, file] : fates_) {
-      if (file.is_deleted || !is_in_cycle(index)) continue;
+      if (!file.needs_a_name() || !is_in_cycle(index)) continue;
       homeless_[index] = "it is inside itself";
       names_.erase({file.inode->parent, file.inode->name});
     }

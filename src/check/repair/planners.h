@@ -23,6 +23,11 @@ struct Wreck {
 // Which files exist, and which of those were being deleted.
 Task<Result<Fates>> find_files(const Wreck& wreck);
 
+// A step of plan_maps(), and its two parts. `found` is what a walk over the maps makes of `fates`.
+Task<Status> decide_on_origins(const Wreck& wreck, Fates& fates, const BlockSet& to_give_up);
+Task<Result<Fates>> origins_in_maps(const Wreck& wreck, Fates fates, const BlockSet& to_give_up);
+void plan_origins(Fates found, Fates& fates);
+
 // Applies the journals, drops what cannot be kept, and returns the blocks that remain in use.
 // Code::damaged if a block would still have two claimants.
 Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan);

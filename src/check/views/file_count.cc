@@ -40,10 +40,10 @@ Task<Result<std::optional<FileCount>>> read_file_count(const Reader& reader, Dur
   co_return is_recent ? std::optional(found[0]->record) : std::nullopt;
 }
 
-Task<Result<bool>> seems_to_have_many_files(const Reader& reader) {
+Task<Result<uint64_t>> estimate_files(const Reader& reader) {
   const Geometry& geometry = reader.geometry();
   const uint32_t stride = geometry.files / sampled_pieces;
-  if (stride <= indexes_in_a_piece) co_return false;
+  if (stride <= indexes_in_a_piece) co_return 0;
   const auto offset = uint32_t(reader.runtime().random() % (stride - indexes_in_a_piece));
   uint64_t in_use = 0;
   const Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
@@ -56,8 +56,7 @@ Task<Result<bool>> seems_to_have_many_files(const Reader& reader) {
                          2 * uint64_t(indexes_in_a_piece)};
     CO_TRY(co_await reader.scan(records, visit));
   }
-  const uint64_t estimate = in_use * stride / indexes_in_a_piece;
-  co_return estimate > few_files;
+  co_return (in_use * stride) / indexes_in_a_piece;
 }
 
 }  // namespace atsfs::check

@@ -13,7 +13,6 @@ namespace {
 using Warnings = std::vector<Warning>;
 
 constexpr uint64_t warning_percent = 90, critical_percent = 99;
-constexpr Duration life_of_a_count = 2h;
 constexpr Duration missed_for = 24h;  // after that, a host that never came back is taken as retired
 
 std::string when_taken_over(Deadlines left) {
@@ -133,7 +132,8 @@ Task<Result<uint64_t>> count_files(const Reader& reader, std::set<FileIndex> sus
     in_files += file.live_blocks + file.map_blocks;
     status.damaged_files += file.is_damaged;
     status.blocks_being_freed += file.discarded_blocks;
-    if (file.path.empty()) status.blocks_being_freed += file.live_blocks + file.map_blocks;
+    if (file.path.empty() && !file.is_kept_for_clones)
+      status.blocks_being_freed += file.live_blocks + file.map_blocks;
   }
   co_return in_files;
 }

@@ -31,12 +31,14 @@ struct Render {
     return {{"bits", features.bits}, {"names", features.names()}};  // some bits have no name
   }
   static Json of(SlotState state) { return name_of(state); }
+  static Json of(Suspension suspension) { return uint8_t(suspension); }
   static Json of(TakeoverReason reason) { return name_of(reason); }
   static Json of(FileKind kind) { return pick({"regular", "directory"}, kind); }
   static Json of(Change change) {
-    return pick({"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize",
-                 "touch", "add_index_block", "free_index_block", "open", "own", "drop"},
-                change);
+    return pick(
+        {"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize", "touch",
+         "add_index_block", "free_index_block", "open", "own", "drop", "promise", "withdraw"},
+        change);
   }
   static Json of(SnapshotState state) { return pick({"plain", "clonable", "closing"}, state); }
   static Json of(SnapshotRequest::Operation operation) {
@@ -121,7 +123,8 @@ struct Render {
             FIELD(bulletin),        FIELD(version),   FIELD(known_features),
             FIELD(features_in_use), FIELD(mute),      FIELD(is_joining),
             FIELD(padding),         FIELD(paths),     FIELD(cost_a_host),
-            FIELD(initiator),       FIELD(ports),     FIELD(is_forgotten)};
+            FIELD(initiator),       FIELD(ports),     FIELD(is_forgotten),
+            FIELD(suspension),      FIELD(key_limit)};
   }
   static Json of(const EventRecord& record) {
     return {FIELD(victim),      FIELD(recoverer),      FIELD(reason),

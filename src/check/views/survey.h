@@ -38,6 +38,11 @@ struct HostSurvey {
 // If some heartbeat looks old, this watches for a few seconds: it may be only a clock that is off.
 Task<Result<HostSurvey>> survey_hosts(const Reader& reader);
 
+struct OriginView {
+  CloneOrigin id;
+  std::string path, snapshot;  // each is empty if that has been deleted
+};
+
 struct FileView {
   FileId id;
   std::string path;  // empty for an orphan
@@ -47,8 +52,11 @@ struct FileView {
   // Of its snapshots too. Only an examination counts the map blocks of those.
   uint64_t live_blocks = 0, discarded_blocks = 0, map_blocks = 0;
   std::vector<SnapshotRow> snapshots;
-  Block first_block;              // none if the file begins with a hole
-  std::string writer, successor;  // host names, or empty
+  std::optional<OriginView> origin;
+  bool is_flattening = false;
+  bool is_kept_for_clones = false;  // though it has been deleted; only a survey of all files tells
+  Block first_block;                // none if the file begins with a hole
+  std::string writer, successor;    // host names, or empty
   std::vector<std::string> readers;
   bool is_damaged = false, is_protected = false;
   // These come with the small records.
@@ -59,6 +67,7 @@ struct FileView {
 struct FileQuery {
   std::string scope = "/";          // orphans are only in the root's
   bool reads_small_records = true;  // each file's attributes, and its bucket or its locks
+  bool reads_snapshots = true;      // each file's table, and the name of its origin
   // Of other maps only the root is read, unless a host's page says that it has met damage there.
   std::set<FileIndex> suspects;
 };

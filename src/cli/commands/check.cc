@@ -62,6 +62,7 @@ OrderedJson to_json(const check::Report& report) {
           {"files", report.files},
           {"directories", report.directories},
           {"orphans", report.orphans},
+          {"kept_origins", report.kept_origins},
           {"active_hosts", report.active_hosts},
           {"journal_records", report.journal_records}};
 }
@@ -95,6 +96,10 @@ void print(const check::Report& report) {
   say("{}: {} free, {} in files, {} in their maps, {} being freed\n", format_blocks(blocks.data),
       format_blocks(blocks.free), format_blocks(blocks.in_files), format_blocks(blocks.in_maps),
       format_blocks(blocks.being_freed));
+  if (report.kept_origins > 0) {
+    say("{} kept for clones\n",
+        counted(report.kept_origins, "deleted file is", "deleted files are"));
+  }
   if (blocks.changed_hands > 0) {
     say("{} was changing hands during the check, and is left for the next\n",
         format_blocks(blocks.changed_hands));
@@ -237,7 +242,7 @@ Action define(CLI::App& app) {
   app.add_flag("--trust-superblock", options->repair_options.trusts_superblock,
                "Sector 0 is surely of the LUN's last format, although the repair cannot tell")
       ->needs(repair);
-  add_examples(app, {"atsfs check /mnt/vms",
+  add_examples(app, {"atsfs check /srv/vms",
                      "atsfs check iscsi://san/iqn.2027-01.com.example:vms/0 --repair"});
   app.footer("Exits with 0 only if the volume is consistent.\n\n" + app.get_footer());
   return [options] { return run(*options); };

@@ -50,6 +50,8 @@ Status inherit_caps(const fs::path& replaced, int copy) {
 Result<fs::path> choose_destination(const Options& options) {
   std::error_code ignored;
   fs::path to = options.to;
+  if (to == "-")
+    return fail(Code::invalid, "it writes no stream; take a snapshot, and use `atsfs send`");
   if (fs::is_directory(to, ignored)) to /= fs::path(options.from).filename();
   if (!fs::exists(to, ignored)) {
     if (!fs::is_symlink(to, ignored)) return to;

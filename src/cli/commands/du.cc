@@ -43,6 +43,7 @@ Task<Status> add_quota(const check::Reader& reader, FileId directory, Usage& usa
 
 Task<Status> add_file(const check::Reader& reader, const FileView& file,
                       std::vector<std::string> paths, Usages& usages) {
+  if (file.is_kept_for_clones) usages["/"].used_bytes += file.live_blocks * block_bytes;
   if (file.path.empty()) co_return ok();
   if (file.kind == FileKind::directory && paths.back() == file.path)
     CO_TRY(co_await add_quota(reader, file.id, usages[file.path]));
@@ -104,7 +105,7 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_scope_options(app, *options);
   app.add_option("-d,--depth", options->depth, "How many levels of directories to show (1)");
-  add_examples(app, {"atsfs du /mnt/vms", "atsfs du /mnt/vms/acme --depth 0 --json"});
+  add_examples(app, {"atsfs du /srv/vms", "atsfs du /srv/vms/acme --depth 0 --json"});
   return [options] { return run(*options); };
 }
 

@@ -54,7 +54,7 @@ Task<Result<int>> list_events(bool json, const check::Reader& reader) {
 Action define(CLI::App& app) {
   auto options = std::make_shared<ReportOptions>();
   add_report_options(app, *options);
-  add_examples(app, {"atsfs events /mnt/vms", "atsfs events /mnt/vms --json"});
+  add_examples(app, {"atsfs events /srv/vms", "atsfs events /srv/vms --json"});
   return
       [options] { return report_on(options->target, std::bind_front(list_events, options->json)); };
 }

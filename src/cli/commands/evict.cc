@@ -32,7 +32,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("evict", "Take a host over now, without waiting for it to go stale", define);
+const Command command("evict", "Take a host over now, without waiting for a deadline", define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cli/command.h"
 #include "cli/snapshot_calls.h"
 #include "cli/voucher_options.h"
@@ -8,7 +10,7 @@ namespace {
 
 struct Options {
   std::string image, successor;
-  bool here = false, name_only = false, cancel = false;
+  bool here = false, name_only = false, cancel = false, boot = false;
   VoucherOptions voucher;
 };
 
@@ -22,7 +24,28 @@ Result<int> vouch(const Options& options) {
   return 0;
 }
 
+// Asking has a holder taken over once it has been silent for the grace. One that beats is alive.
+Result<int> prepare_to_boot(const std::string& image) {
+  Json request = {{"command", "need_writer"}};
+  ASSIGN(request["inode"], image_at(image));
+  ASSIGN(const std::string here, host_serving(image));
+  std::optional<std::pair<std::string, uint64_t>> first_seen;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    ASSIGN(const Json answer, call_through_restarts(image, request));
+    const std::string holder = field<std::string>(answer, "holder").value_or(here);
+    if (holder == here) break;
+    ASSIGN(const uint64_t beats, field<uint64_t>(answer, "beats"));
+    if (!first_seen || first_seen->first != holder || beats < first_seen->second)
+      first_seen = {holder, beats};
+    if (beats > first_seen->second + 2)
+      return fail(Code::busy, "{} holds {}, and is alive", holder, image);
+  }
+  say("No other host holds {}.\n", image);
+  return 0;
+}
+
 Result<int> run(Options options) {
+  if (options.boot) return prepare_to_boot(options.image);
   if (options.voucher.is_given()) return vouch(options);
   if (options.here) {
     ASSIGN(options.successor, host_serving(options.image));
@@ -39,7 +62,7 @@ Result<int> run(Options options) {
   if (cancels_one_name) {
     say("{} is not kept for {} now.\n", options.image, options.successor);
   } else if (options.cancel) {
-    say("{} has no named successor now.\n", options.image);
+    say("{} has no successor now.\n", options.image);
   } else {
     say("{} is kept for {} for a minute after its release.\n", options.image, options.successor);
   }
@@ -58,9 +81,14 @@ Action define(CLI::App& app) {
   CLI::Option* cancel =
       app.add_flag("--cancel", options->cancel,
                    "Let any host be the next again, and drop a ticket that was left on this one. "
-                   "With --to or --here, only if that host is named");
+                   "With --to or --here, only if that host is the successor");
+  CLI::Option* boot = app.add_flag("--boot", options->boot,
+                                   "Only wait until a silent holder has been taken over, and fail "
+                                   "if another host that holds it is alive")
+                          ->needs(here)
+                          ->excludes(cancel, name_only);
   for (CLI::Option* option : options->voucher.add_to(app))
-    option->needs(here)->excludes(cancel, name_only);
+    option->needs(here)->excludes(cancel, name_only, boot);
   add_examples(app, {"atsfs handoff /srv/vms/web.raw --to host7",
                      "atsfs handoff /srv/vms/web.raw --here --from host1",
                      "atsfs handoff /srv/vms/web.raw --here --ticket 5f0c2a9be1d47c36",
@@ -69,7 +97,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("handoff", "Pass an image to a named host, or to a guest that arrives here",
+const Command command("handoff", "Pass an image to another host, or to a guest that arrives here",
                       define);
 
 }  // namespace

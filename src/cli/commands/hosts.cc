@@ -18,7 +18,7 @@ Task<Result<int>> list_hosts(bool json, const check::Reader& reader) {
 Action define(CLI::App& app) {
   auto options = std::make_shared<ReportOptions>();
   add_report_options(app, *options);
-  add_examples(app, {"atsfs hosts /mnt/vms",
+  add_examples(app, {"atsfs hosts /srv/vms",
                      "atsfs hosts iscsi://san/iqn.2027-01.com.example:vms/0 --json"});
   return
       [options] { return report_on(options->target, std::bind_front(list_hosts, options->json)); };

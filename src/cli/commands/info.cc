@@ -42,6 +42,7 @@ void print(const FileView& file, uint64_t disk_bytes) {
                     file.snapshots.empty() ? "" : " with its snapshots",
                     format_blocks(file.map_blocks), format_blocks(file.discarded_blocks)));
   }
+  if (file.origin) line("clone of:", describe_origin(file));
   line("holder:", describe_holder(file));
   line("protected:", file.is_protected ? "yes" : "no");
   line("domain:", file.domain);
@@ -98,7 +99,7 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<ReportOptions>();
   app.add_option("IMAGE", options->target, "A file on a mounted volume")->required();
   app.add_flag("--json", options->json, "Print JSON, with sizes in bytes");
-  add_examples(app, {"atsfs info /mnt/vms/web.raw", "atsfs info /mnt/vms/web.raw --json"});
+  add_examples(app, {"atsfs info /srv/vms/web.raw", "atsfs info /srv/vms/web.raw --json"});
   return [options] { return run(*options); };
 }
 

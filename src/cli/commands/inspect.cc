@@ -41,8 +41,8 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_report_options(app, *options);
   app.add_option("WHAT", options->words, std::string(check::inspect_usage))->required();
-  add_examples(app, {"atsfs inspect /mnt/vms superblock", "atsfs inspect /mnt/vms slot kvm17",
-                     "atsfs inspect /mnt/vms lease /web.raw --json"});
+  add_examples(app, {"atsfs inspect /srv/vms superblock", "atsfs inspect /srv/vms slot kvm17",
+                     "atsfs inspect /srv/vms lease /web.raw --json"});
   return [options] { return report_on(options->target, std::bind_front(show, *options)); };
 }
 

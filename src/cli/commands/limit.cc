@@ -64,13 +64,13 @@ Action define(CLI::App& app) {
       ->type_name("N");
   add_parsed(app, "--bandwidth", options->bytes, parse_bytes, "Bytes a second, or 0 or off")
       ->type_name("SIZE");
-  app.add_flag("--json", options->json, "Print the caps as JSON");
+  app.add_flag("--json", options->json, "Print the limits as JSON");
   add_examples(app, {"atsfs limit /srv/vms/web.raw --iops 2000 --bandwidth 100M",
                      "atsfs limit /srv/vms/web.raw --iops off", "atsfs limit /srv/vms/web.raw"});
   return [options] { return run(*options); };
 }
 
-const Command command("limit", "Cap an image's requests and bytes a second, or show its caps",
+const Command command("limit", "Limit an image's requests and bytes a second, or show that",
                       define);
 
 }  // namespace

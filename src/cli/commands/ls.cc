@@ -8,15 +8,24 @@ using check::FileView;
 
 struct Options : ReportOptions {
   std::string holder, lost_by;
+  bool only_sizes = false;
 };
 
 bool is_held_by(const FileView& file, const std::string& host) {
   return file.writer == host || std::ranges::count(file.readers, host) > 0;
 }
 
+bool is_listed(const Options& options, const FileView& file) {
+  return !file.path.empty() && (options.holder.empty() || is_held_by(file, options.holder));
+}
+
 std::string note_of_snapshots(const FileView& file) {
   if (file.snapshots.empty()) return "";
   return fmt::format("  ({})", counted(file.snapshots.size(), "snapshot", "snapshots"));
+}
+
+std::string note_of_origin(const FileView& file) {
+  return file.origin ? fmt::format("  (clone of {})", describe_origin(file)) : "";
 }
 
 std::vector<std::string> to_row(const FileView& file) {
@@ -25,7 +34,7 @@ std::vector<std::string> to_row(const FileView& file) {
   if (file.kind == FileKind::directory) return {"", "", "", file.path + slash + note};
   if (file.is_damaged) return {"?", "?", describe_holder(file), file.path + note};
   return {format_size(file.size), format_blocks(file.live_blocks), describe_holder(file),
-          file.path + note_of_snapshots(file) + note_of_caps(file.caps)};
+          file.path + note_of_origin(file) + note_of_snapshots(file) + note_of_caps(file.caps)};
 }
 
 // A mistyped name must not look like a host that holds nothing, and may be switched off.
@@ -35,6 +44,45 @@ Task<Status> require_known_host(const check::Reader& reader, const std::string& 
   if (std::ranges::any_of(registry.slots, has_the_name)) co_return ok();
   co_return fail(Code::not_found, "the volume knows no host '{}'; 'atsfs hosts' lists them",
                  printable(host));
+}
+
+void show_sizes(const Options& options, const std::vector<FileView>& files) {
+  OrderedJson list = OrderedJson::array();
+  Table table{{"SIZE", "ALLOCATED", "PATH"}};
+  for (const FileView& file : files) {
+    if (!is_listed(options, file) || file.kind == FileKind::directory) continue;
+    if (options.json) {
+      list.push_back(sizes_json(file));
+    } else if (file.is_damaged) {
+      table.push_back({"?", "?", file.path});
+    } else {
+      table.push_back({format_size(file.size), format_blocks(file.live_blocks), file.path});
+    }
+  }
+  options.json ? print_json({{"files", std::move(list)}}) : print_table(table);
+}
+
+void show_all(const Options& options, std::vector<FileView>& files) {
+  OrderedJson list = OrderedJson::array();
+  Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
+  for (const FileView& file : files) {
+    if (!is_listed(options, file)) continue;
+    list.push_back(file_json(file));
+    table.push_back(to_row(file));
+  }
+  OrderedJson kept = OrderedJson::array();
+  for (FileView& file : files) {
+    if (!file.is_kept_for_clones || !options.holder.empty()) continue;
+    kept.push_back(
+        {{"number", file.id.index.value}, {"allocated_bytes", file.live_blocks * block_bytes}});
+    file.path = fmt::format("(the deleted file {}, kept for its clones)", file.id.index);
+    table.push_back(to_row(file));
+  }
+  if (options.json) {
+    print_json({{"files", list}, {"kept_origins", kept}});
+  } else {
+    print_table(table);
+  }
 }
 
 Task<Result<int>> list_files(const Options& options, const check::FileQuery& query,
@@ -49,26 +97,17 @@ Task<Result<int>> list_files(const Options& options, const check::FileQuery& que
     CO_ASSIGN(const auto lost, co_await find_lost_files(reader, options.lost_by));
     std::erase_if(files, [&](const FileView& file) { return !lost.contains(file.id.index); });
   }
-  OrderedJson list = OrderedJson::array();
-  Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
-  for (const FileView& file : files) {
-    if (file.path.empty()) continue;
-    if (!options.holder.empty() && !is_held_by(file, options.holder)) continue;
-    list.push_back(file_json(file));
-    table.push_back(to_row(file));
-  }
-  if (options.json) {
-    print_json({{"files", list}});
-  } else {
-    print_table(table);
-  }
+  options.only_sizes ? show_sizes(options, files) : show_all(options, files);
   co_return std::ranges::any_of(files, &FileView::is_damaged) ? 1 : 0;
 }
 
 Result<int> run(const Options& options) {
   ASSIGN(const std::string scope, scope_of(options.target));
   ASSIGN(const Target target, resolve_target(options.target));
-  const check::FileQuery query{.scope = scope, .suspects = damage_met_by(target)};
+  const check::FileQuery query{.scope = scope,
+                               .reads_small_records = !options.only_sizes,
+                               .reads_snapshots = !options.only_sizes,
+                               .suspects = damage_met_by(target)};
   return report_on(target, std::bind_front(list_files, options, query));
 }
 
@@ -80,8 +119,9 @@ Action define(CLI::App& app) {
   app.add_option("--lost-by", options->lost_by,
                  "Only those that this host was writing when it died, and nobody has taken since")
       ->type_name("HOST");
-  add_examples(app, {"atsfs ls /mnt/vms", "atsfs ls /mnt/vms/templates",
-                     "atsfs ls /mnt/vms --holder kvm17 --json"});
+  app.add_flag("--sizes", options->only_sizes, "Only each file's size and space, which is quicker");
+  add_examples(app, {"atsfs ls /srv/vms", "atsfs ls /srv/vms/templates",
+                     "atsfs ls /srv/vms --holder kvm17 --json"});
   return [options] { return run(*options); };
 }
 

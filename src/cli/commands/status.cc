@@ -311,7 +311,7 @@ Action define(CLI::App& app) {
   add_report_options(app, *options);
   add_duration_option(app, "--timeout", options->timeout,
                       "Report the LUN as unreachable after this long with no answer (default 30s)");
-  add_examples(app, {"atsfs status /mnt/vms", "atsfs status /mnt/vms --json --timeout 10s"});
+  add_examples(app, {"atsfs status /srv/vms", "atsfs status /srv/vms --json --timeout 10s"});
   app.footer("Exits with 0 if all is well, 1 for a warning and 2 if it is critical.\n\n" +
              app.get_footer());
   return [options] { return run(*options); };

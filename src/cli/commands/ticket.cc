@@ -1,5 +1,10 @@
+#include <thread>
+
 #include "cli/command.h"
+#include "cli/listed_snapshots.h"
 #include "cli/report.h"
+#include "cli/snapshot_calls.h"
+#include "lease/snapshot_ticket.h"
 #include "machine/control.h"
 
 namespace atsfs::cli {
@@ -8,7 +13,7 @@ namespace {
 struct Options {
   std::string image;
   std::optional<int32_t> process;
-  bool json = false;
+  bool last = false, json = false;
 };
 
 // The holder comes before a guest that has stopped, and that before one that has yet to run.
@@ -33,9 +38,38 @@ Result<Json> choose_guest(std::vector<Json> guests, const Options& options) {
   return guests.front();
 }
 
+int print(const Options& options, const std::string& ticket, const OrderedJson& process) {
+  if (options.json) {
+    print_json({{"ticket", ticket}, {"process", process}});
+  } else {
+    say("{}\n", ticket);
+  }
+  return 0;
+}
+
+// The kernel tells the daemon of a close after the process has ended.
+Result<int> print_last(const Options& options, Json request) {
+  request["command"] = "last_ticket";
+  for (int looks_left = 100; looks_left > 0; --looks_left) {
+    ASSIGN(const Json answer, call_through_restarts(options.image, request));
+    if (const auto ticket = field<std::string>(answer, "ticket"))
+      return print(options, *ticket, nullptr);
+    if (!answer.value("is_held", false))
+      return fail(Code::not_found, "no guest has left {} in order since its last change",
+                  options.image);
+    std::this_thread::sleep_for(50ms);
+  }
+  return fail(Code::busy, "{} is still held; see 'atsfs info'", options.image);
+}
+
 Result<int> run(const Options& options) {
   Json request = {{"command", "ticket"}};
   ASSIGN(request["inode"], file_at(options.image));
+  if (!image_at(options.image)) {
+    ASSIGN(const ListedSnapshot snapshot, find_snapshot(options.image));
+    return print(options, to_string(ticket_of(snapshot.id.identity)), nullptr);
+  }
+  if (options.last) return print_last(options, request);
   ASSIGN(const Json answer, call_through_restarts(options.image, request));
   if (!answer.value("feature_is_on", false))
     return fail(Code::unsupported, "this volume has no tickets yet; run 'atsfs upgrade'");
@@ -47,21 +81,23 @@ Result<int> run(const Options& options) {
     return fail(Code::not_found, "process {} has not held {} yet. Let its guest run first", process,
                 options.image);
   }
-  if (options.json) {
-    print_json({{"ticket", *ticket}, {"process", process}});
-  } else {
-    say("{}\n", *ticket);
-  }
-  return 0;
+  return print(options, *ticket, process);
 }
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("IMAGE", options->image, "An image that a guest of this host writes")->required();
+  app.add_option("IMAGE", options->image,
+                 "An image that a guest of this host writes, or IMAGE@NAME for memory that was "
+                 "saved with that snapshot")
+      ->required();
   app.add_option("--process", options->process, "That guest's QEMU, if there are several")
       ->type_name("PID");
+  app.add_flag("--last", options->last,
+               "That of the guest that ended last. Ask at once, since another may follow it")
+      ->excludes("--process");
   app.add_flag("--json", options->json, "Print JSON");
-  add_examples(app, {"atsfs ticket /srv/vms/web.raw >/var/saved/web.ticket"});
+  add_examples(app, {"atsfs ticket /srv/vms/web.raw >/var/saved/web.ticket",
+                     "atsfs ticket /srv/vms/web.raw@monday"});
   app.footer("Ask after the guest has been saved, and before its QEMU ends.\n\n" +
              app.get_footer());
   return [options] { return run(*options); };

@@ -19,15 +19,16 @@ int report(Features switched_on) {
   return 0;
 }
 
-Task<Result<int>> switch_on(Volume& volume) {
-  CO_ASSIGN(const Features switched_on, co_await volume.switch_on(Features::of_this_program()));
-  co_return report(switched_on);
+Task<Result<int>> switch_on(Features before, Volume& volume) {
+  CO_TRY(co_await volume.switch_on(Features::of_this_program()));
+  co_return report(Features::of_this_program() - before);
 }
 
 // A takeover by 0.2 may have skipped the records of such a file. A repair reckons with that only on
 // a volume that 0.2 can still mount.
-Task<Result<int>> require_sound_leases(const check::Reader& reader) {
-  if (reader.superblock().features.has(Feature::stale_guests)) co_return 0;
+Task<Result<int>> require_sound_leases(Features* features, const check::Reader& reader) {
+  *features = reader.superblock().features;
+  if (features->has(Feature::stale_guests)) co_return 0;
   CO_ASSIGN(const check::Catalog catalog, co_await check::Catalog::read(reader));
   for (const auto& [index, entry] : catalog.files()) {
     if (entry.lease) continue;
@@ -39,8 +40,9 @@ Task<Result<int>> require_sound_leases(const check::Reader& reader) {
 }
 
 Result<int> upgrade(const std::string& target) {
-  TRY(report_on(target, require_sound_leases));
-  if (is_device_url(target)) return as_member(target, switch_on);
+  Features before;
+  TRY(report_on(target, std::bind_front(require_sound_leases, &before)));
+  if (is_device_url(target)) return as_member(target, std::bind_front(switch_on, before), true);
   ASSIGN(const Json answer, call_daemon(target, {{"command", "upgrade"},
                                                  {"features", Features::of_this_program().bits}}));
   ASSIGN(const uint64_t bits, field<uint64_t>(answer, "switched_on"));

@@ -14,7 +14,7 @@ constexpr uint8_t logical_unit_reset = 5, vendors_notice = 255;
 constexpr size_t max_commands = 4096;
 constexpr uint32_t kept_for_urgent_commands = 2;  // a heartbeat, and a probe or a preemption
 constexpr uint32_t ping_tag = 0xFFFE;             // no command has that place
-constexpr size_t max_waiting_pdus = 1 << 20;
+constexpr size_t max_unsent_answers = 1 << 20;
 
 auto broken(std::string_view how) {
   return fail(Code::io, "the target broke the iSCSI protocol: it {}", how);
@@ -39,24 +39,32 @@ bool reads(const Call& call) { return call.command && !call.command->data_in.emp
 }  // namespace
 
 FullFeaturePhase::FullFeaturePhase(const Admission& admission, uint16_t lun, Outbox& outbox,
+                                   std::function<void(const Reply&)> note_arrival,
                                    std::function<void(Call&)> finish)
     : terms_(admission.terms),
       lun_(lun),
       outbox_(outbox),
+      note_arrival_(std::move(note_arrival)),
       finish_(std::move(finish)),
       expected_status_number_(admission.last_response[Field::status_number] + 1) {
   note_window(admission.last_response);
 }
 
 void FullFeaturePhase::start(Call& call) {
+  if (const std::scoped_lock lock(mutex_); !has_ended_) return line_up(call);
+  finish_(call);
+}
+
+void FullFeaturePhase::line_up(Call& call) {
   if (!call.command) return send_reset(call);
   ATSFS_ASSERT(!reads(call) || !writes(call));
   call.length = uint32_t(total_bytes(call.command->data_in) + total_bytes(call.command->data_out));
-  (scsi::is_urgent(*call.command) ? urgent_ : waiting_).push_back(&call);
+  (scsi::is_urgent(*call.command) ? urgent_ : call.side == 0 ? cores_ : workers_).push_back(&call);
   send_waiting_commands();
 }
 
 void FullFeaturePhase::ping() {
+  const std::scoped_lock lock(mutex_);
   if (std::exchange(is_pinging_, true)) return;
   Header header = request(Opcode::nop_out, final_flag, ping_tag);
   header.make_immediate();
@@ -73,10 +81,14 @@ bool FullFeaturePhase::has_room(bool is_urgent) const {
          in_flight + kept < max_commands;
 }
 
+// The core gets every other place, so that a journal's write does not wait behind all the workers.
 void FullFeaturePhase::send_waiting_commands() {
-  for (std::deque<Call*>* line : {&urgent_, &waiting_}) {
-    for (; !line->empty() && has_room(line == &urgent_); line->pop_front())
-      send_command(*line->front());
+  for (; !urgent_.empty() && has_room(true); urgent_.pop_front()) send_command(*urgent_.front());
+  while ((!cores_.empty() || !workers_.empty()) && has_room(false)) {
+    was_cores_turn_ = workers_.empty() || (!cores_.empty() && !was_cores_turn_);
+    std::deque<Call*>& line = was_cores_turn_ ? cores_ : workers_;
+    send_command(*line.front());
+    line.pop_front();
   }
 }
 
@@ -130,17 +142,38 @@ void FullFeaturePhase::send_reset(Call& call) {
 }
 
 Status FullFeaturePhase::receive(Inbox& inbox) {
-  for (;;) {
-    ASSIGN(const std::optional<Pdu> pdu, inbox.take_pdu());
-    if (!pdu) break;
-    TRY(receive(*pdu));
-  }
-  if (const auto header = inbox.divertible(); header && header->opcode() == Opcode::data_in) {
-    ASSIGN(const Call* call, reader_of(*header));
-    inbox.divert(call->command->data_in, call->moved);
+  Result<std::optional<Pdu>> pdu;
+  while ((pdu = inbox.take_pdu()) && *pdu) taken_.push_back(**pdu);
+  Call* reader = nullptr;
+  std::unique_lock lock(mutex_);
+  const Status status = receive_taken(pdu ? inbox.divertible() : std::nullopt, reader);
+  lock.unlock();
+  for (const Copy& copy : copies_) copy_into(copy.to, copy.offset, copy.from);
+  if (reader) inbox.divert(reader->command->data_in, reader->moved);
+  for (Call* call : answered_) finish_(*call);
+  taken_.clear(), copies_.clear(), answered_.clear();
+  TRY(status);
+  TRY(pdu);
+  return ok();
+}
+
+// `reader` is the Call to which the data of the `next` PDU can go straight.
+Status FullFeaturePhase::receive_taken(const std::optional<Header>& next, Call*& reader) {
+  for (const Pdu& pdu : taken_) TRY(receive(pdu));
+  if (next && next->opcode() == Opcode::data_in) {
+    ASSIGN(reader, reader_of(*next));
   }
   send_waiting_commands();
   return ok();
+}
+
+// The target can answer before the sender is back from its system call.
+bool FullFeaturePhase::has_sent(const Call& call) {
+  if (outbox_.has_sent(call.last_pdu)) return true;
+  mutex_.unlock();
+  if (guard("receiver_waits_for_the_sender")) const std::scoped_lock sent(outbox_.senders_lock());
+  mutex_.lock();
+  return outbox_.has_sent(call.last_pdu);
 }
 
 void FullFeaturePhase::note_window(const Header& header) {
@@ -177,7 +210,8 @@ Status FullFeaturePhase::receive(const Pdu& pdu) {
 
 Status FullFeaturePhase::on_data(const Pdu& pdu) {
   ASSIGN(Call * call, reader_of(pdu.header));
-  copy_into(call->command->data_in, call->moved, pdu.data);
+  if (!has_sent(*call)) return broken("sent data for a command that it had not been sent");
+  copies_.push_back({call->command->data_in, call->moved, pdu.data});
   call->moved += pdu.header.data_bytes();
   ++call->next_data_number;
   return pdu.header.flags() & status_flag ? conclude(*call, pdu.header, {}) : ok();
@@ -194,7 +228,7 @@ Status FullFeaturePhase::on_response(const Pdu& pdu) {
 Status FullFeaturePhase::conclude(Call& call, const Header& header,
                                   std::span<const uint8_t> sense) {
   // The target cannot have taken what is still in the Outbox.
-  const uint32_t unmoved = outbox_.has_sent(call.last_pdu) ? call.length - call.moved : call.length;
+  const uint32_t unmoved = has_sent(call) ? call.length - call.moved : call.length;
   const uint32_t counted = guard("moved_bytes_are_counted") ? unmoved : 0;
   const uint32_t reported = header.flags() & underflow_flag ? header[Field::residual] : 0;
   call.reply = scsi::to_reply(
@@ -238,12 +272,14 @@ Status FullFeaturePhase::on_reset_response(const Header& header) {
 Status FullFeaturePhase::on_ping(const Header& header) {
   if (header[Field::task_tag] == ping_tag) is_pinging_ = false;
   if (header[Field::transfer_tag] == no_tag) return ok();  // it wants no answer
-  if (outbox_.waiting_pdus() > max_waiting_pdus) return broken("pings, and reads no answers");
+  while (!unsent_answers_.empty() && outbox_.has_sent(unsent_answers_.front()))
+    unsent_answers_.pop_front();
+  if (unsent_answers_.size() > max_unsent_answers) return broken("pings, and reads no answers");
   Header answer = request(Opcode::nop_out, final_flag, no_tag);
   answer.make_immediate();
   std::copy_n(&header.bytes[8], 8, &answer.bytes[8]);  // the LUN
   answer.set(Field::transfer_tag, header[Field::transfer_tag]);
-  outbox_.push(answer);
+  unsent_answers_.push_back(outbox_.push(answer));
   return ok();
 }
 
@@ -281,29 +317,33 @@ void FullFeaturePhase::retire(Call& call) {
   const uint16_t place = uint16_t(call.tag);
   sent_[place] = nullptr;
   free_places_.push_back(place);
-  if (outbox_.has_sent(call.last_pdu)) return finish_(call);
-  answered_early_.push_back(&call);
+  note_arrival_(call.reply);
+  (outbox_.has_sent(call.last_pdu) ? answered_ : answered_early_).push_back(&call);
 }
 
 void FullFeaturePhase::note_sent() {
-  std::erase_if(answered_early_, [this](Call* call) {
+  std::vector<Call*> done;
+  std::unique_lock lock(mutex_);
+  std::erase_if(answered_early_, [&](Call* call) {
     if (!outbox_.has_sent(call->last_pdu)) return false;
-    finish_(*call);
+    done.push_back(call);
     return true;
   });
+  lock.unlock();
+  for (Call* call : done) finish_(*call);
 }
 
 void FullFeaturePhase::end() {
-  const auto finish_all = [this](auto& calls) {
-    for (Call* call : std::exchange(calls, {})) {
-      if (call) finish_(*call);
-    }
+  std::vector<Call*> all;
+  const auto take = [&](auto& calls) {
+    std::ranges::remove_copy(std::exchange(calls, {}), std::back_inserter(all), nullptr);
   };
-  finish_all(answered_early_);
-  finish_all(sent_);
-  finish_all(urgent_);
-  finish_all(waiting_);
+  std::unique_lock lock(mutex_);
+  has_ended_ = true;
+  take(answered_early_), take(sent_), take(urgent_), take(cores_), take(workers_);
   free_places_.clear();
+  lock.unlock();
+  for (Call* call : all) finish_(*call);
 }
 
 }  // namespace atsfs::iscsi

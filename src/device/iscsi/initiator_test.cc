@@ -1,5 +1,7 @@
 #include <deque>
+#include <latch>
 #include <random>
+#include <thread>
 
 #include "device/scsi/scsi.h"
 #include "san/iscsi/connection.h"
@@ -210,6 +212,66 @@ TEST(Initiator, ARefusalBeforeTheDataHasLeftKeepsTheSessionAndTheBuffer) {
   wire.take_output();
   EXPECT_EQ(wire.finished.size(), 1);
   EXPECT_EQ(write.call.reply.outcome, Outcome::busy);
+}
+
+// Else the flush would vouch for a cache that is gone.
+TEST(Initiator, ANoticeCountsAtOnceThoughItsWriteHasYetToLeave) {
+  const Bytes power_on{0, 14, 0x70, 0, 0x06, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0x29, 0x00};
+  ScriptedWire wire;
+  const Command synchronize = scsi::synchronize_cache();
+  Call flush{.command = &synchronize};
+  Transfer write(Transfer::out, 0, 4 * KiB);
+  wire.session->start(flush);
+  wire.session->start(write.call);
+  wire.take_output(2 * header_bytes);
+  ASSERT_TRUE(wire.say(wire.response(write, check_condition), power_on));
+  ASSERT_TRUE(wire.say({Opcode::response, final_flag, flush.tag}));
+  EXPECT_THAT(wire.finished, testing::ElementsAre(&flush));
+  ASSERT_EQ(wire.arrived.size(), 2);
+  EXPECT_TRUE(scsi::is_power_on_notice(wire.arrived.front()));
+  wire.take_output();
+  EXPECT_EQ(wire.finished.size(), 2);
+  EXPECT_EQ(wire.arrived.size(), 2);
+}
+
+// The sender stays in its system call until the receiver has looked at the reply. A ping just ahead
+// of that shows when the receiver has the session's lock, which it keeps until then.
+bool succeeds_before_its_sender_is_back(Transfer::Direction direction) {
+  ScriptedWire wire({}, 64);
+  Transfer transfer(direction, 0, KiB);
+  wire.session->start(transfer.call);
+  Header ping(Opcode::nop_in, final_flag, no_tag);
+  ping.set(Field::transfer_tag, 1);
+  Bytes input = wire.framed(ping);
+  const auto add = [&](const Bytes& pdu) { input.insert(input.end(), pdu.begin(), pdu.end()); };
+  if (direction == Transfer::in) add(wire.framed(wire.data_in(transfer, 0, 0), Bytes(KiB, 7)));
+  add(wire.framed(wire.response(transfer)));
+
+  std::deque<Transfer> others;
+  std::latch is_sending(1);
+  std::thread sender([&] {
+    std::unique_lock sending(wire.outbox.senders_lock());
+    const uint64_t bytes = total_bytes(wire.outbox.pieces());
+    is_sending.count_down();
+    while (wire.outbox.waiting_bytes() == bytes) std::this_thread::yield();
+    // These move the table of commands under the receiver.
+    while (others.size() < 32) wire.session->start(others.emplace_back(Transfer::in, 0, KiB).call);
+    wire.outbox.note_sent(bytes);
+    sending.unlock();
+    wire.session->note_sent();
+  });
+  is_sending.wait();
+  const Status status = wire.give_input(input);
+  sender.join();
+  return status && transfer.succeeded() && wire.finished == std::vector{&transfer.call} &&
+         transfer.data == Bytes(KiB, direction == Transfer::in ? 7 : 0xEE);
+}
+
+TEST(Initiator, AReplyMayComeBeforeTheSenderIsBack) {
+  for (auto direction : {Transfer::in, Transfer::out}) {
+    expect_guarded("receiver_waits_for_the_sender",
+                   [&] { return succeeds_before_its_sender_is_back(direction); });
+  }
 }
 
 TEST(Initiator, WhatBreaksTheProtocolEndsTheSessionAndTouchesNoBuffer) {

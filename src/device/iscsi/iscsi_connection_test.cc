@@ -2,6 +2,7 @@
 
 #include <asio/ip/tcp.hpp>
 #include <asio/write.hpp>
+#include <thread>
 
 #include "device/iscsi/iscsi_path.h"
 #include "device/scsi/shared_session.h"
@@ -79,6 +80,88 @@ TEST(SharedConnection, TheCoreIsServedWhileTheWorkerIsStuck) {
     core.cancel(limit);
     path.disconnect();
     std::ignore = worker.run(writing.join());
+    return probed.outcome == Outcome::good;
+  });
+}
+
+// Writes and reads back until the connection is lost. Some lengths are diverted, and need an R2T.
+Task<> check_data(Runtime& worker, SharedSession& session, uint64_t place,
+                  std::atomic<int>& rounds) {
+  for (;; ++rounds) {
+    Bytes written(worker.random() % 8 == 0 ? 300 * KiB : 4 * KiB, uint8_t(worker.random()));
+    Bytes found(written.size());
+    const iovec from = as_iovec(written), into = as_iovec(found);
+    const Sector first{place * 1024};
+    for (const Command& command : {scsi::write(first, {&from, 1}), scsi::read(first, {&into, 1})}) {
+      const Reply reply = co_await session.execute_on_worker(worker, command);
+      if (reply.outcome == Outcome::lost) co_return;
+      EXPECT_TRUE(scsi::to_status(reply, ""));
+    }
+    EXPECT_TRUE(found == written);
+  }
+}
+
+Task<> probe_until(IscsiPath& path, std::span<std::atomic<int>> rounds, int enough) {
+  while (std::ranges::any_of(rounds, [&](int each) { return each < enough; })) {
+    const Command probe = scsi::test_unit_ready();
+    path.ping();
+    const Reply reply = co_await path.execute(probe);
+    EXPECT_EQ(reply.outcome, Outcome::good);
+    if (reply.outcome != Outcome::good) break;
+  }
+}
+
+// The core closes it under them. A stuck worker is the first to start a command, and so listens.
+TEST(SharedConnection, ManyThreadsGetTheirOwnDataAlsoBesideOneThatIsStuck) {
+  for (const bool has_a_stuck_one : {false, true, false, true}) {
+    EventLoop core, stuck;
+    std::array<EventLoop, 3> workers;
+    std::array<std::atomic<int>, 3> rounds{};
+    Target target(core);
+    IscsiPath path(core, target.login());
+    ASSERT_TRUE(core.run(path.connect()));
+    const std::shared_ptr<SharedSession> session = path.share_with(stuck);
+    const Command probe = scsi::test_unit_ready();
+    Reply probed;
+    TaskGroup waiting(stuck);
+    if (has_a_stuck_one) waiting.spawn(send_from_worker(stuck, *session, probe, probed));
+
+    std::vector<std::jthread> threads;
+    for (size_t index = 0; index < workers.size(); ++index) {
+      path.share_with(workers[index]);
+      threads.emplace_back([&, index] {
+        TaskGroup lanes(workers[index]);
+        for (size_t lane = 0; lane <= 2 * index; ++lane)
+          lanes.spawn(check_data(workers[index], *session, 8 * index + lane, rounds[index]));
+        std::ignore = workers[index].run(lanes.join());
+      });
+    }
+    core.run(probe_until(path, rounds, 30));
+    path.disconnect();
+    threads.clear();
+    std::ignore = stuck.run(waiting.join());
+  }
+}
+
+TEST(SharedConnection, TheCoreFinishesACommandWhoseVisitorIsStuck) {
+  expect_guarded("core_looks_for_its_own_replies", [] {
+    EventLoop core, visitor;
+    Target target(core);
+    IscsiPath path(core, target.login());
+    EXPECT_TRUE(core.run(path.connect()) && path.share_with(visitor));
+
+    const Command probe = scsi::test_unit_ready();
+    Reply probed;
+    TaskGroup probing(core);
+    {
+      const Visit visit(visitor);
+      probing.spawn([](Task<Reply> sending, Reply& reply) -> Task<> { reply = co_await sending; }(
+                                                              path.execute(probe), probed));
+    }
+    const TimerId limit = core.schedule(3s, [&] { path.disconnect(); });
+    std::ignore = core.run(probing.join());
+    core.cancel(limit);
+    path.disconnect();
     return probed.outcome == Outcome::good;
   });
 }

@@ -35,6 +35,12 @@ uint32_t number_of(const std::string& group) {
 
 std::string text(std::span<const char> kept) { return {kept.begin(), std::ranges::find(kept, 0)}; }
 
+// Zero if no daemon has written them.
+timespec time_of_bindings(const FileDescriptor& file) {
+  struct stat about;
+  return fstat(file.number(), &about) == 0 && about.st_size > 0 ? about.st_mtim : timespec{};
+}
+
 // With the names that lead to it.
 int sync_bindings(const std::string& path) {
   for (const char* each : {path.c_str(), "/var/lib/atsfs/names", "/var/lib/atsfs", "/var/lib"}) {
@@ -65,6 +71,7 @@ Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const 
       pwrite(file, mountpoint.data(), mountpoint.size(), 0) != std::ssize(mountpoint)) {
     return fail_with_errno(Code::io, "cannot write {}", path);
   }
+  lock->is_a_daemons_ = !mountpoint.empty();
   lock->owner_path_ = path + ".owner";
   lock->path_ = path_of("/var/lib", name, lun);
   lock->file_ = open_under("/var/lib", lock->path_);
@@ -186,7 +193,28 @@ void NameLock::unbind(size_t seat) {
   (void)save(seat, {});  // to stay bound is safe
 }
 
-bool NameLock::has_ever_bound() const { return lseek(file_.number(), 0, SEEK_END) > 0; }
+std::optional<WallTime> NameLock::last_bound() const {
+  const timespec time = time_of_bindings(file_);
+  if (time.tv_sec == 0) return std::nullopt;
+  return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+NameLock::Boots NameLock::boots() const {
+  Boots boots;
+  std::ignore = pread(file_.number(), &boots, sizeof boots, sizeof bindings_);
+  return boots;
+}
+
+uint64_t NameLock::last_boot(uint64_t present) const {
+  const auto [latest, earlier] = boots();
+  return latest == present && earlier != 0 ? earlier : latest;
+}
+
+// If it is lost, the next boot takes this one for another machine.
+void NameLock::note_boot(uint64_t machine_id) {
+  const Boots next{machine_id, last_boot(machine_id)};
+  std::ignore = pwrite(file_.number(), &next, sizeof next, sizeof bindings_);
+}
 
 uint64_t NameLock::bound_ports() const {
   std::set<uint64_t> ports;
@@ -213,10 +241,13 @@ void NameLock::note_owner(const Owner& owner) {
 
 Status NameLock::save(size_t seat, const Binding& binding) {
   constexpr ssize_t bytes = sizeof(Binding);
+  const timespec times[] = {{.tv_nsec = UTIME_OMIT}, time_of_bindings(file_)};
   if (bindings_.at(seat) != binding &&
       pwrite(file_.number(), &binding, bytes, off_t(seat) * bytes) != bytes) {
     return fail_with_errno(Code::io, "cannot write {}", path_);
   }
+  // A command that borrows the name has not taken it over.
+  if (!is_a_daemons_) futimens(file_.number(), times);
   bindings_[seat] = binding;
   return ok();
 }

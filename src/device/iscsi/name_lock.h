@@ -48,7 +48,12 @@ class NameLock {
   std::optional<uint64_t> bound_session_id(size_t seat) const;
   Task<Status> bind(EventLoop& loop, const IscsiLogin& login, const std::string& group);
   void unbind(size_t seat);
-  bool has_ever_bound() const;   // whether this machine has had the name before
+  // When a daemon of this machine last bound or freed a seat, which is the time of the file.
+  std::optional<WallTime> last_bound() const;
+  // The machine_id of the last daemon here that found the name free, or 0. It is the `present` one
+  // only if there was no other. bind() makes it durable.
+  uint64_t last_boot(uint64_t present) const;
+  void note_boot(uint64_t machine_id);
   uint64_t bound_ports() const;  // see Initiator::ports
 
   // The key of the host that last had the name, as far as this machine has seen since it booted.
@@ -72,9 +77,15 @@ class NameLock {
     bool operator==(const Binding&) const = default;
   };
 
+  struct Boots {
+    uint64_t latest = 0, earlier = 0;
+  };
+
+  Boots boots() const;
   Status save(size_t seat, const Binding& binding);
 
   std::string path_, owner_path_;
+  bool is_a_daemons_ = false;
   FileDescriptor lock_;  // which holds the mountpoint
   FileDescriptor file_;  // the bindings
   std::array<Binding, max_seats> bindings_{};

@@ -4,8 +4,11 @@
 
 namespace atsfs::iscsi {
 
-Digest digest_of(std::span<const uint8_t> bytes) {
-  uint32_t sum = ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), int(bytes.size()), ~0u);
+Digest digest_of(std::span<const uint8_t> bytes, Digest of_those_before) {
+  uint32_t sum = 0;
+  for (size_t index = 0; index < digest_bytes; ++index)
+    sum |= uint32_t(of_those_before[index]) << 8 * index;
+  sum = ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), int(bytes.size()), ~sum);
   return {uint8_t(sum), uint8_t(sum >> 8), uint8_t(sum >> 16), uint8_t(sum >> 24)};
 }
 

@@ -87,7 +87,7 @@ struct Digests {
 };
 
 using Digest = std::array<uint8_t, digest_bytes>;
-Digest digest_of(std::span<const uint8_t> bytes);
+Digest digest_of(std::span<const uint8_t> bytes, Digest of_those_before = {});
 
 // Sequence numbers wrap (RFC 1982).
 constexpr bool is_before(uint32_t first, uint32_t second) { return int32_t(first - second) < 0; }

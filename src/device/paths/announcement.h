@@ -4,7 +4,8 @@
 // Invariants, while there is a slot and a key:
 // - A path carries a change to the medium only after a write of the slot, begun since the path last
 //   got its key, has named it. Writes of the slot itself are exempt: a late one cannot win.
-//   So are those of the ResetBoard, where a late one does no harm.
+//   So are those of the ResetBoard, where a late one does no harm, and zeros over the slot's
+//   unreadable page, where late ones are damage that is mended again.
 // - A path is named until it has no key and every change that it carried is dead.
 // A takeover begins by freezing the slot, so no path comes into use behind its back.
 #pragma once

@@ -12,6 +12,10 @@ namespace atsfs {
 namespace {
 
 constexpr size_t least_paths = 2, most_keys_left_over = 16;
+// A refusal below that may be of this host alone, or for the moment.
+constexpr size_t least_believed_limit = 64;
+// Hosts take more in turn, so that the first refusal spares the array the others.
+constexpr Duration calm_before_taking_all = 3s, between_hosts = 100ms, length_of_a_try = 3s;
 // Hosts that have died or left are likely to be back soon, and to need their keys again.
 constexpr Duration absent_hosts_count_for = 5min;
 constexpr uint32_t silent_ticks_of_a_failure = 3;
@@ -61,18 +65,47 @@ void KeyBudget::note_hosts(size_t hosts) {
   hosts = std::max<size_t>(hosts, 1);
   if (hosts < hosts_ && runtime_.now() < hosts_seen_at_ + absent_hosts_count_for) return;
   hosts_seen_at_ = runtime_.now();
-  const size_t share_before = share_of_keys(max_keys_, std::exchange(hosts_, hosts));
-  if (share_of_keys(max_keys_, hosts) != share_before) links_.changed().notify_all();
+  if (hosts > std::exchange(hosts_, hosts)) host_joined_at_ = runtime_.now();
 }
 
-size_t KeyBudget::allowed_paths() const {
-  if (do_paths_share_keys_) return max_paths;
-  return std::max(least_paths, share_of_keys(max_keys_, hosts_));
+size_t KeyBudget::note_census(KeyCensus census, size_t others_keys) {
+  const Instant now = runtime_.now();
+  const Share before = share();
+  note_hosts(census.hosts);
+  if (census.limit < least_believed_limit) census.limit = 0;
+  if (census_) census.limit = std::max(census.limit, census_->limit);
+  const bool is_first = !std::exchange(census_, census);
+  if (census.rank == 0 && guard("first_host_leaves_room")) {
+    if (others_keys > tried_beside_ && guard("first_host_tries_the_room")) {
+      tried_beside_ = others_keys;
+      tries_until_ = now + length_of_a_try;
+    }
+    takes_all_ = now < tries_until_;
+  } else {
+    takes_all_ |= now > host_joined_at_ + calm_before_taking_all + int(census.rank) * between_hosts;
+  }
+  if (is_first || share() != before) links_.changed().notify_all();
+  return census.limit;
 }
 
-bool KeyBudget::is_within_share(const Link& extra) const {
+KeyBudget::Share KeyBudget::share() const {
+  const KeyCensus census = census_.value_or(KeyCensus{.shares_the_limit = true, .rank = 1});
+  const size_t limit = max_keys_ != 0            ? max_keys_
+                       : census.shares_the_limit ? census.limit
+                                                 : assumed_key_limit;
+  const size_t part = share_of_keys(limit != 0 ? limit : assumed_key_limit, hosts_);
+  if (limit != 0) return {part, part};
+  if (takes_all_) return {max_paths, max_paths};
+  return {part, census.rank == 0 ? part : max_paths};
+}
+
+size_t KeyBudget::allowed_paths(size_t share) const {
+  return do_paths_share_keys_ ? max_paths : std::max(least_paths, share);
+}
+
+bool KeyBudget::is_within(size_t share, const Link& extra) const {
   const size_t earlier_extras = extra.index() - links_.paths();
-  return links_.most_paths() + earlier_extras < share_of_keys(max_keys_, hosts_);
+  return links_.most_paths() + earlier_extras < share;
 }
 
 std::vector<Link*> KeyBudget::paths_worst_first(const std::function<bool(const Link&)>& counts) {
@@ -95,7 +128,8 @@ void KeyBudget::choose_paths(Key key, const std::vector<uint64_t>& present) {
   const std::vector<Link*> paths = paths_worst_first(&Link::is_usable);
   size_t kept = paths.size();
   for (Link* link : paths) {
-    if (kept <= allowed_paths() || has_a_predecessors_key(*link, key, present)) continue;
+    if (kept <= allowed_paths(share().taken) || has_a_predecessors_key(*link, key, present))
+      continue;
     links_.make_spare(*link);
     --kept;
   }
@@ -104,7 +138,7 @@ void KeyBudget::choose_paths(Key key, const std::vector<uint64_t>& present) {
 void KeyBudget::choose_extra_sessions(Key key, const std::vector<uint64_t>& present) {
   note_hosts(count_hosts(key, present));
   for (Link& link : links_.extra()) {
-    if (is_within_share(link) || has_a_predecessors_key(link, key, present)) {
+    if (is_within(share().taken, link) || has_a_predecessors_key(link, key, present)) {
       link.want();
     } else {
       links_.make_spare(link);
@@ -137,10 +171,10 @@ Task<> KeyBudget::run() {
 
 void KeyBudget::review_extra_sessions() {
   for (Link& link : links_.extra()) {
-    if (is_spare(link) && is_within_share(link)) links_.wake(link);
+    if (is_spare(link) && is_within(share().taken, link)) links_.wake(link);
     // In a crowd of joiners it was opened too early. That refusal is nothing to warn of.
     const bool was_refused = link.state() == Link::State::unwanted && link.lacks_room();
-    if (was_refused && !is_within_share(link)) links_.make_spare(link);
+    if (was_refused && !is_within(share().kept, link)) links_.make_spare(link);
   }
 }
 
@@ -150,7 +184,8 @@ void KeyBudget::wake_paths() {
     if (!is_spare(link) || links_.is_extra(link)) continue;
     const std::vector<Link*> working =
         paths_worst_first([](const Link& each) { return is_working(each) || each.lacks_room(); });
-    const bool is_needed = working.size() < allowed_paths() && guard("spare_path_stands_in");
+    const bool is_needed =
+        working.size() < allowed_paths(share().taken) && guard("spare_path_stands_in");
     const bool may_be_better = std::ranges::none_of(working, is_optimised) &&
                                (is_optimised(&link) || link.port.has_news) &&
                                guard("spare_path_follows_the_preferred_port");
@@ -165,11 +200,12 @@ Link* KeyBudget::find_surplus() {
   const std::vector<Link*> paths = paths_worst_first(wants_a_place);
   if (!gives_back_ || paths.empty() || !paths.back()->is_answering()) return nullptr;
   for (Link& link : links_.extra()) {
-    if (link.is_wanted() && !is_within_share(link) && link.state() != Link::State::coming_up) {
+    if (link.is_wanted() && !is_within(share().kept, link) &&
+        link.state() != Link::State::coming_up) {
       return &link;
     }
   }
-  return paths.size() > allowed_paths() ? paths.front() : nullptr;
+  return paths.size() > allowed_paths(share().kept) ? paths.front() : nullptr;
 }
 
 Task<bool> KeyBudget::give_back(Link& link) {

@@ -1,7 +1,14 @@
 // Which of a host's sessions get a key, on a LUN that has room for only so many. No command tells
-// that limit, and a host that is refused cannot ask anybody for room. So each host keeps to an
-// equal share of DeviceOptions::max_keys, and gives keys back as others join. A session beyond the
+// that limit, and a joiner that is refused cannot ask anybody for room. A session beyond the host's
 // share is spare: it is logged out, and has no key. See journal/key-budget.md.
+//
+//   The limit is          A host's share is
+//   given, or was met     an equal part of it
+//   unknown               a part of an assumed one as it joins, and all its sessions soon after
+//
+// While it is unknown, the first host keeps to the assumed share. Whenever the others have taken
+// more keys it takes all of its own, for a moment. So either a mounted host meets the limit, and
+// tells the others, or there is room for the next joiner.
 //
 // Invariants:
 // - Two paths have keys whatever the share, and paths come before extra sessions.
@@ -30,14 +37,22 @@ class KeyBudget {
   void choose_paths(Key key, const std::vector<uint64_t>& present);
   void choose_extra_sessions(Key key, const std::vector<uint64_t>& present);
 
-  void begin_giving_back();  // once the host has joined
-  void note_hosts(size_t hosts);
+  void begin_giving_back();                                  // once the host has joined
+  size_t note_census(KeyCensus census, size_t others_keys);  // as Device::share_keys()
   Task<> run();  // until stop(), or the end of the links
   void stop() { is_stopped_ = true; }
 
  private:
-  size_t allowed_paths() const;
-  bool is_within_share(const Link& extra) const;
+  struct Share {
+    size_t taken, kept;  // a restart finds its predecessor's keys before it hears of the limit
+
+    bool operator==(const Share&) const = default;
+  };
+
+  void note_hosts(size_t hosts);
+  Share share() const;
+  size_t allowed_paths(size_t share) const;
+  bool is_within(size_t share, const Link& extra) const;
   std::vector<Link*> paths_worst_first(const std::function<bool(const Link&)>& counts);
   void review_extra_sessions();
   void wake_paths();
@@ -50,7 +65,11 @@ class KeyBudget {
   const bool do_paths_share_keys_;
   const Calls calls_;
   size_t hosts_ = 1;
-  Instant hosts_seen_at_{};
+  Instant hosts_seen_at_{}, host_joined_at_{};
+  std::optional<KeyCensus> census_;
+  bool takes_all_ = false;
+  size_t tried_beside_ = 0;  // so many keys of others, as the first host
+  Instant tries_until_{};
   size_t first_choice_ = 0;  // differs between hosts, so that they do not all spare one port
   bool gives_back_ = false, is_stopped_ = false;
 };

@@ -63,6 +63,7 @@ class PathKey {
   // The LUN had no room for it while it listed so many keys. That is believed until `full_until`.
   size_t full_at = 0;
   Instant full_until = Instant::min();
+  size_t last_listed = 0;  // at its last attempt
 
  private:
   Standing standing_ = Standing::keyless;

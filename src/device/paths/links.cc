@@ -321,6 +321,13 @@ void Links::note_login_time(Duration took) {
 
 bool Links::is_any_usable() const { return std::ranges::any_of(links_, &Link::is_usable); }
 
+void Links::disturb(uint64_t& count) {
+  ++count;
+  for (Link& link : links_) {
+    if (link.sharing.loan) link.sharing.loan->note_disturbance();
+  }
+}
+
 Disturbances Links::disturbances() {
   missed_notices();
   return disturbances_;

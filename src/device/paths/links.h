@@ -43,8 +43,6 @@ class Links {
   uint64_t max_transfer_bytes() const;  // that every path takes
   void set_grace(Duration grace);
   Window& window_of(const Link& link) { return windows_[path_of(link)]; }
-  // Workers take the extra sessions first, so that the core has the others to itself for longest.
-  Link& of(ThreadId worker) { return links_[(paths_ + worker.value - 1) % (paths_ + extras_)]; }
   std::vector<PathState> states() const;
 
   bool has_room() const;
@@ -72,8 +70,8 @@ class Links {
 
   Disturbances disturbances();  // so far
   uint64_t missed_notices();    // likewise, but only those that a kernel may have kept from us
-  void suspect_lost_cache() { ++disturbances_.losses; }
-  void note_failed_write_out() { ++disturbances_.failures; }
+  void suspect_lost_cache() { disturb(disturbances_.losses); }
+  void note_failed_write_out() { disturb(disturbances_.failures); }
   void note_reset(Link& link, LoginNumber session);  // by anyone, and heard of there
   void set_port_state(Link& link, PortState state);
   void put_to_use(Link& link);
@@ -103,6 +101,7 @@ class Links {
   void advance_tick();
 
  private:
+  void disturb(uint64_t& count);
   void heed(Link& link, LoginNumber session, const Reply& reply);
   void heed_workers_notice(Link& link);
   void note_news_of_ports();

@@ -51,12 +51,13 @@ class PathSet {
   // Also notices if one of ours is missing.
   Task<Result<std::vector<uint64_t>>> read_keys();
   const std::vector<uint64_t>& last_keys() const { return last_keys_; }  // that it returned
+  size_t share_keys(KeyCensus census);
 
   size_t workers() const { return workers_.size(); }
   Channel& channel(ThreadId worker) { return channels_.at(worker.value - 1); }
-  bool has_session(ThreadId worker);
+  bool has_session(ThreadId worker) { return link_of(worker) != nullptr; }
   // Lends the workers their sessions, if those may carry changes.
-  void lend(uint64_t max_bytes, bool with_writes);
+  void lend(uint64_t max_bytes, bool has_fua, bool has_a_cache);
   Signal& changed() { return links_.changed(); }
 
  private:
@@ -65,9 +66,10 @@ class PathSet {
   void part_with(Link& gone);
   Task<> remove_idle_key(Link& gone, uint64_t key);
   void offer_to_workers(Link& link);
-  bool is_for(ThreadId worker, const Link& link);
+  Link* link_of(ThreadId worker);
   bool may_carry_changes(const Link& link) const;
   Task<> settle(Link& link, const Command& command, Reply reply, LoginNumber session);
+  Standing needed_for(const Command& command, Lane lane) const;
   bool must_hold(const Command& command, Lane lane) const;
   Duration head_start_of_login(const Link& link, LoginNumber lost, uint64_t attempts_before) const;
   bool may_preempt(const Link& link) const;

@@ -3,7 +3,8 @@
 //
 // Invariant: after the first registration, a path becomes established only if READ KEYS, sent after
 // it registered, shows the key of an established path. A recoverer reads keys until it sees none of
-// ours, so it cannot miss a path that we go on to use.
+// ours, so it cannot miss a path that we go on to use. For a host that may have been
+// suspended, a read that finds its slot still live does as well: the recoverer has yet to begin.
 #pragma once
 
 #include <set>
@@ -40,19 +41,26 @@ class Registration {
   // The array has just confirmed the key, and yet refuses the path. Always an error.
   Task<Status> note_key_useless(Link& link);
 
+  bool outlive_the_keys(std::vector<Witness> witnesses);     // as in device/device.h
+  bool has_returned() const { return has_returned_; }        // by those
+  size_t refused_beside() const { return refused_beside_; }  // so many keys at most, or 0
+
   bool has_seen_reservation() const { return reservation_seen_; }
   Status note_reservation(bool reserved);
   void forget_reservation() { reservation_seen_ = false; }
 
  private:
   bool is_any_established() const;
+  bool may_return(const Link& link) const;
+  Task<Status> hear_witnesses(Link& link);
   bool is_lapse(bool reserved) const;
   Task<Result<bool>> confirm_key(Link& link, bool has_used_one);
   Task<Status> register_until_confirmed(Link& link);
   Task<Status> give_key(Link& link);
   Task<Status> register_path(Link& link, const std::vector<uint64_t>& present);
   Task<Status> note_lun_full(Link& link, size_t listed_before);
-  Task<Result<std::vector<uint64_t>>> read_keys_with_witness(Link& link, bool needs_witness);
+  Task<Result<std::vector<uint64_t>>> read_keys_with_witness(Link& link, bool needs_witness,
+                                                             bool has_registered = false);
 
   Runtime& runtime_;
   Links& links_;
@@ -62,6 +70,9 @@ class Registration {
   bool registered_ = false;  // register_key() has returned
   bool has_left_ = false;
   bool reservation_seen_ = false;
+  std::vector<Witness> witnesses_;
+  bool has_returned_ = false;
+  size_t refused_beside_ = 0;
   std::set<uint64_t> replaced_keys_;
   std::vector<uint64_t> hosts_keys_;  // as last listed, and sorted
   Instant key_went_at_;               // when one of those last did

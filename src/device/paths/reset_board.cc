@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/hooks.h"
+#include "base/task_group.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
@@ -12,6 +13,8 @@ constexpr Duration between_looks = 200ms;
 // Of an unchanged board: for more hosts to ask, and for a leader to finish.
 constexpr uint32_t least_looks_for_company = 2, looks_for_a_leader = 25;
 constexpr uint32_t max_looks = 150, max_tries_to_tell = 16;
+// The reply to a reset that has begun may have been forgotten, so its leader does give way.
+constexpr Duration between_renewals = 2s, longest_lead = 30s;
 
 struct Entry {
   uint64_t number = 0;  // of the last reset
@@ -49,7 +52,7 @@ Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot, IsWanted is_
   SectorBytes last{}, mine{};
   uint32_t unchanged = 0;
   bool has_asked = false;
-  for (uint32_t looks = 0; looks < max_looks; ++looks) {
+  for (uint32_t looks = 0, most_looks = max_looks; looks < most_looks; ++looks) {
     if (looks > 0) co_await links_.pause(between_looks);
     const Result<SectorBytes> bytes = co_await read();
     if (is_moot && is_moot()) co_return links_.check_not_ended();
@@ -62,6 +65,8 @@ Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot, IsWanted is_
     const bool began_later = entry.number > too_early || !guard("shared_reset_begins_later");
     const bool has_ended = !entry.is_under_way || !guard("shared_reset_is_waited_for");
     if (found && began_later && has_ended) co_return ok();
+    // A slow reset that began too early is waited out, and so is the next.
+    if (entry.is_under_way) most_looks = std::min(most_looks + 1, 3 * max_looks);
     // We won, and the reply was lost.
     if (entry.is_under_way && *bytes == mine)
       co_return co_await lead(mine, entry.number, is_wanted);
@@ -82,15 +87,41 @@ Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot, IsWanted is_
 }
 
 Task<Status> ResetBoard::lead(SectorBytes begun, uint64_t number, IsWanted is_wanted) {
-  CO_TRY(co_await resetter_.reset(is_wanted));
-  const SectorBytes ended = encode({number, false}, runtime_.random());
-  for (uint32_t tries = 0; tries < max_tries_to_tell; ++tries) {
-    const Status told = co_await swap(begun, ended);
-    if (!failed_with(told, Code::not_ready)) break;
-    // Every host is sending its commands again, so the array may well be full.
-    co_await links_.pause(std::min<Duration>(1ms * (1 << tries), between_looks));
-  }
+  Lead lead{number, {begun}, Signal(runtime_)};
+  TaskGroup renewing(runtime_);
+  renewing.spawn(renew(lead));
+  const Status reset = co_await resetter_.reset(is_wanted);
+  lead.is_over = true;
+  lead.ended.notify_all();
+  (void)co_await renewing.join();
+  CO_TRY(reset);
+  co_await tell(lead, false);
   co_return links_.check_not_ended();
+}
+
+// A reset that has begun and not ended waits for a slow abort, and so would another.
+Task<> ResetBoard::renew(Lead& lead) {
+  for (Duration led{}; led < longest_lead && !lead.is_over; led += between_renewals) {
+    co_await lead.ended.wait_for(between_renewals);
+    if (!lead.is_over && resetter_.has_begun() && guard("slow_reset_keeps_its_leader"))
+      co_await tell(lead, true);
+  }
+}
+
+Task<> ResetBoard::tell(Lead& lead, bool is_under_way) {
+  const SectorBytes next = encode({lead.number, is_under_way}, runtime_.random());
+  for (uint32_t tries = 0; tries < max_tries_to_tell && !lead.posts.empty(); ++tries) {
+    const Status told = co_await swap(lead.posts.back(), next);
+    if (told) {
+      lead.posts.clear();
+    } else if (!failed_with(told, Code::not_ready)) {
+      lead.posts.pop_back();
+    } else {
+      // Every host is sending its commands again, so the array may well be full.
+      co_await links_.pause(std::min<Duration>(1ms * (1 << tries), between_looks));
+    }
+  }
+  lead.posts.push_back(next);
 }
 
 Task<Result<SectorBytes>> ResetBoard::read() {

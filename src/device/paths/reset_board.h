@@ -26,7 +26,16 @@ class ResetBoard {
   Task<Status> await_reset(std::function<bool()> is_moot, IsWanted is_wanted = {});
 
  private:
+  struct Lead {
+    uint64_t number;
+    std::vector<SectorBytes> posts;  // of this leader, that the board may hold
+    Signal ended;
+    bool is_over = false;
+  };
+
   Task<Status> lead(SectorBytes begun, uint64_t number, IsWanted is_wanted);
+  Task<> renew(Lead& lead);
+  Task<> tell(Lead& lead, bool is_under_way);
   // Each is sent once, and fails with Code::not_ready if it is worth another try.
   Task<Result<SectorBytes>> read();
   Task<Status> swap(const SectorBytes& expected, const SectorBytes& desired);

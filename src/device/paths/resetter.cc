@@ -1,5 +1,7 @@
 #include "device/paths/resetter.h"
 
+#include <algorithm>
+
 #include "base/hooks.h"
 #include "device/scsi/scsi.h"
 
@@ -55,6 +57,10 @@ void Resetter::give_up_on_a_forgotten_reset() {
       links_.drop(link, link.session(), "the array has forgotten a reset");
     }
   }
+}
+
+bool Resetter::has_begun() const {
+  return std::ranges::any_of(links_.all(), &OwnReset::is_notice_deferred, &Link::own_reset);
 }
 
 bool Resetter::is_needed_after_preemption() const {

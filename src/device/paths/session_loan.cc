@@ -13,6 +13,7 @@ void SessionLoan::lend(const Terms& terms) {
   std::scoped_lock lock(mutex_);
   loan_ += std::exchange(terms_, terms) != terms;
   is_lent_ = true;
+  needs_flushes_ = terms.writes == Durability::by_flush;
 }
 
 void SessionLoan::recall() {
@@ -42,7 +43,7 @@ void SessionLoan::set_tick(uint64_t tick) {
 }
 
 bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
-  return terms_ && bytes <= terms_->max_bytes && (terms_->includes_writes || !is_write);
+  return terms_ && bytes <= terms_->max_bytes && (terms_->writes || !is_write);
 }
 
 bool SessionLoan::takes(uint64_t bytes, bool is_write) const {
@@ -50,12 +51,19 @@ bool SessionLoan::takes(uint64_t bytes, bool is_write) const {
   return allows(bytes, is_write);
 }
 
-std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command) {
+SessionLoan::Calm SessionLoan::calm() const {
+  std::scoped_lock lock(mutex_);
+  return {loan_, disturbances_, terms_ ? terms_->shared->mishaps() : 0};
+}
+
+std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command,
+                                                       std::optional<Durability> writes) {
   const bool is_write = !command.data_out.empty();
   const Buffers data = is_write ? command.data_out : command.data_in;
   const uint64_t bytes = total_bytes(data);
   std::scoped_lock lock(mutex_);
   if (data.size() > IOV_MAX || !allows(bytes, is_write)) return std::nullopt;
+  if (writes && writes != terms_->writes) return std::nullopt;
   ++outstanding_by_tick_[tick_];
   ++outstanding_;
   outstanding_bytes_ += bytes;
@@ -80,16 +88,19 @@ Task<> SessionLoan::settle(const Command& command, Reply reply, LoginNumber sess
   --unsettled_;
 }
 
-Task<bool> SessionLoan::send(Runtime& worker, Command command) {
+Task<bool> SessionLoan::send(Runtime& worker, Command command, std::optional<Durability> writes) {
   ++senders_;
   Window::Turn turn(window_, worker, command);
   if (!turn.try_take()) co_await turn.take(Lane::data);
-  const std::optional<Sending> sending = begin(command);
+  const std::optional<Sending> sending = begin(command, writes);
   if (!sending) {
     --senders_;
     co_return false;
   }
-  const Reply reply = co_await sending->shared->execute_on_worker(worker, command);
+  Reply reply = co_await sending->shared->execute_on_worker(worker, command);
+  // Workers flush only an array that reports no cache, and that need not know the command.
+  if (scsi::is_unsupported(reply) && command.cdb == scsi::synchronize_cache().cdb)
+    reply = {Outcome::good};
   --senders_;
   turn.end(reply);
   const bool loan_stands = end(*sending, reply);

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/brief_mutex.h"
 #include "base/threads.h"
 #include "device/paths/window.h"
 #include "device/scsi/shared_session.h"
@@ -18,13 +19,16 @@ namespace atsfs {
 
 using LoginNumber = Number<struct SessionTag, uint64_t>;  // counts a path's logins, from 1
 
+// How a worker makes its writes durable.
+enum class Durability { by_fua, by_flush };
+
 class SessionLoan {
  public:
   struct Terms {
     LoginNumber session;
     std::shared_ptr<SharedSession> shared;
     uint64_t max_bytes = 0;
-    bool includes_writes = false;
+    std::optional<Durability> writes;  // if they are included
 
     bool operator==(const Terms&) const = default;
   };
@@ -37,12 +41,20 @@ class SessionLoan {
     uint64_t outstanding_bytes = 0;
   };
 
+  // While this stays the same, nothing suggests that the array has lost a write that it answered.
+  struct Calm {
+    uint64_t loan, disturbances, mishaps;
+
+    bool operator==(const Calm&) const = default;
+  };
+
   SessionLoan(Runtime& core, Window& window, Settle settle)
       : core_(core), window_(window), settle_(std::move(settle)) {}
 
   // From the core. Lending on the present terms changes nothing.
   void lend(const Terms& terms);
   void recall();
+  void note_disturbance() { ++disturbances_; }  // on any path
   Report report();
   bool is_in_use() const { return outstanding_.load(std::memory_order_relaxed) > 0; }
   bool is_idle() const;  // the core has heard how each of the workers' commands ended
@@ -50,7 +62,10 @@ class SessionLoan {
 
   // From a worker, as for a Channel.
   bool takes(uint64_t bytes, bool is_write) const;
-  Task<bool> send(Runtime& worker, Command command);
+  // With `writes`, the command is sent only while the terms name those.
+  Task<bool> send(Runtime& worker, Command command, std::optional<Durability> writes = {});
+  bool needs_flushes() const { return needs_flushes_; }  // a hint
+  Calm calm() const;
   // A hint: the commands that are sent or wait to be, or the most of all if nothing is lent.
   uint32_t load() const { return is_lent_ ? senders_.load() : UINT32_MAX; }
 
@@ -64,7 +79,7 @@ class SessionLoan {
   // Under the lock.
   bool allows(uint64_t bytes, bool is_write) const;
 
-  std::optional<Sending> begin(const Command& command);
+  std::optional<Sending> begin(const Command& command, std::optional<Durability> writes);
   bool end(const Sending& sending, const Reply& reply);
   Task<> settle(const Command& command, Reply reply, LoginNumber session);
 
@@ -72,13 +87,14 @@ class SessionLoan {
   Window& window_;
   const Settle settle_;
 
-  mutable std::mutex mutex_;
+  mutable BriefMutex mutex_;
   std::optional<Terms> terms_;
   uint64_t loan_ = 0;  // rises whenever the terms change
   uint64_t tick_ = 1;
   std::map<uint64_t, uint32_t> outstanding_by_tick_;
   std::atomic<uint32_t> outstanding_ = 0, senders_ = 0;
-  std::atomic<bool> is_lent_ = false;
+  std::atomic<bool> is_lent_ = false, needs_flushes_ = false;
+  std::atomic<uint64_t> disturbances_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint32_t unsettled_ = 0;
   bool has_answered_ = false;

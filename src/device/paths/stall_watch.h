@@ -69,6 +69,7 @@ class StallWatch {
   uint64_t patience_ticks_ = 120;
   uint64_t keyless_patience_ticks_ = 15;  // while conflicts may be hiding the news of an abort
   uint32_t ping_patience_ticks_ = 5;
+  bool is_grace_short_ = false;     // so it may end before a link that is coming up is given up
   uint64_t extra_login_ticks_ = 0;  // one for each attempt cut short since all links were up
   std::vector<Watched> watched_{max_paths};  // by link
   // Of the last heartbeat, on any path.

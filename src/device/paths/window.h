@@ -15,6 +15,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/brief_mutex.h"
 #include "device/device.h"
 #include "device/paths/window_rule.h"
 #include "device/scsi/path.h"
@@ -71,7 +72,7 @@ class Window {
 
   std::array<std::atomic<Instant>, 2> wide_open_until_{Instant::min(), Instant::min()};  // by size
 
-  std::mutex mutex_;
+  alignas(64) BriefMutex mutex_;
   WindowRule rule_;
   std::list<Turn*> counted_;
   uint64_t refused_ = 0;   // of those

@@ -13,6 +13,7 @@ void WorkerChannel::add(SessionLoan& loan) {
 }
 
 bool WorkerChannel::takes(uint64_t bytes, bool is_write) const {
+  if (const SessionLoan* own = own_) return own->takes(bytes, is_write);
   return std::ranges::any_of(loans(),
                              [&](SessionLoan* loan) { return loan->takes(bytes, is_write); });
 }
@@ -20,6 +21,7 @@ bool WorkerChannel::takes(uint64_t bytes, bool is_write) const {
 // Equals take turns. A path that falls silent keeps its commands, and so gets no more than its
 // share.
 SessionLoan& WorkerChannel::choose() {
+  if (SessionLoan* own = own_) return *own;
   const auto all = loans();
   ATSFS_ASSERT(!all.empty());
   const size_t first = turn_++;
@@ -37,8 +39,11 @@ Task<bool> WorkerChannel::read(Sector first, Buffers into) {
 
 Task<bool> WorkerChannel::write(Sector first, Buffers from) {
   Command command = scsi::write(first, from);
+  SessionLoan& loan = choose();
+  if (loan.needs_flushes())
+    return flushes_.try_emplace(&loan, worker_, loan).first->second.write(command);
   scsi::set_fua(command, guard("workers_writes_carry_fua"));
-  return choose().send(worker_, command);
+  return loan.send(worker_, command, Durability::by_fua);
 }
 
 }  // namespace atsfs

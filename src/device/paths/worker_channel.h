@@ -1,10 +1,11 @@
-// The Channel that ships: one worker's SessionLoans, of which each command takes the least busy.
-// Over iSCSI a worker has one, to itself. On a kernel device all workers have one of each path.
+// The Channel that ships. All workers share a SessionLoan of each session. Over iSCSI a worker
+// keeps to the one that the core names, so that many commands go in one system call. On a kernel
+// device each command takes the least busy.
 #pragma once
 
 #include "device/channel.h"
 #include "device/open_paths.h"
-#include "device/paths/session_loan.h"
+#include "device/paths/shared_flushes.h"
 
 namespace atsfs {
 
@@ -12,7 +13,8 @@ class WorkerChannel final : public Channel {
  public:
   explicit WorkerChannel(Runtime& worker) : worker_(worker) {}
 
-  void add(SessionLoan& loan);  // from the core, and for good
+  void add(SessionLoan& loan);                       // from the core, and for good
+  void keep_to(SessionLoan& loan) { own_ = &loan; }  // from the core
 
   Runtime& runtime() const override { return worker_; }
   bool takes_reads(uint64_t bytes) const override { return takes(bytes, false); }
@@ -28,7 +30,9 @@ class WorkerChannel final : public Channel {
   Runtime& worker_;
   std::array<SessionLoan*, max_paths> loans_{};
   std::atomic<size_t> count_ = 0;
-  size_t turn_ = 0;  // the worker's
+  std::atomic<SessionLoan*> own_ = nullptr;
+  size_t turn_ = 0;                                // the worker's
+  std::map<SessionLoan*, SharedFlushes> flushes_;  // likewise
 };
 
 }  // namespace atsfs

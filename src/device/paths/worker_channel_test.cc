@@ -29,7 +29,7 @@ struct Rig {
 
   Rig() {
     for (Lent* path : {&first, &second}) {
-      path->loan.lend({LoginNumber{1}, path->session, MiB, true});
+      path->loan.lend({LoginNumber{1}, path->session, MiB, Durability::by_fua});
       channel.add(path->loan);
     }
   }

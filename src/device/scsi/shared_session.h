@@ -23,16 +23,22 @@ class SharedSession {
   // From any thread. Only notices that leave the session in doubt count.
   uint64_t notices() const { return notices_; }
   Reply last_notice() const { return {Outcome::check_condition, last_notice_}; }
+  uint64_t mishaps() const { return mishaps_; }  // any notice, and any failure of the array's
 
  protected:
   void note_arrival(const Reply& reply) {
+    if (reply.outcome == Outcome::good) return;
+    const bool may_tell_of_a_loss =
+        reply.outcome == Outcome::lost || reply.outcome == Outcome::check_condition;
+    if (may_tell_of_a_loss && !scsi::is_miscompare(reply) && !scsi::is_unsupported(reply))
+      ++mishaps_;
     if (!scsi::is_unit_attention(reply) || scsi::remedy_for(reply) == scsi::Remedy::retry) return;
     last_notice_ = reply.sense;
     ++notices_;
   }
 
  private:
-  std::atomic<uint64_t> notices_ = 0;
+  std::atomic<uint64_t> notices_ = 0, mishaps_ = 0;
   std::atomic<Sense> last_notice_;
 };
 

@@ -118,8 +118,7 @@ def check_errors(history):
             known[entry.host] = outages(history, entry.host, saved[entry.host])
         since = history.handles[entry.handle].opened.start if entry.handle else entry.start
         if entry.kind == "ticket":  # it asks about a descriptor, which a failure since its opening has ended
-            since = max((other.start for other in history.by_kind["open"]
-                         if (other.host, other.path) == (entry.host, entry.path) and other.start < since), default=since)
+            since = history.handles[entry.result].opened.start
         if entry.error == NO_ANSWER:
             if not any(
                 fault.path == "machine_down" and fault.end > entry.start

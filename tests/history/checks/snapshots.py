@@ -1,5 +1,5 @@
 """P11, for the guests of clients/snapshots.py. Each makes one change at a time, so an instant is
-a number of its changes."""
+a number of its changes. To go on with a clone of a snapshot has the effect of a rollback."""
 
 import bisect
 import collections
@@ -8,6 +8,8 @@ import os
 from history.checks.history import Violation
 from history.clients.stamps import ZEROS
 
+CHANGES = ("write", "rollback_snapshot", "clone_snapshot")
+
 
 def contents_of(read):
     return {content for _, content in read.result}
@@ -15,7 +17,7 @@ def contents_of(read):
 
 class Guest:
     def __init__(self, entries, opens):
-        self.changes = [entry for entry in entries if entry.kind in ("write", "rollback_snapshot")]
+        self.changes = [entry for entry in entries if entry.kind in CHANGES]
         self.commands = [entry for entry in entries if entry.kind == "create_snapshot" and entry.ok]
         self.reads = collections.defaultdict(list)  # by snapshot; those of the disks have no name
         for read in (entry for entry in entries if entry.kind == "read" and entry.ok):
@@ -62,7 +64,8 @@ def judge(history, guest):
     for read in guest.reads[""]:
         if not any(guest.explains(count, read) for count in guest.instants(read)):
             yield Violation("P11", "a disk is not as its writes and rollbacks left it", (read,))
-    history.tally["rollbacks"] += sum(each.kind != "write" and each.ok for each in guest.changes)
+    for verb in ("rollback", "clone"):
+        history.tally[verb + "s"] += sum(each.kind == verb + "_snapshot" and each.ok for each in guest.changes)
 
 
 def check_snapshots(history):

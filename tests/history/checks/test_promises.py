@@ -280,6 +280,16 @@ def array_fails_another_hosts_commands(story, falsified):
 
 
 @STORIES.of("P8", progress.check_errors)
+def ticket_is_lost_only_with_its_own_guests_daemon(story, falsified):
+    older = story.holder("h0")
+    story.fault("kill", "h0")
+    story.wait(10)
+    story.holder("h0").save()
+    newer = story.holder("h0", kind="export")
+    story.add("h0", "ticket", path=older.entry.path, result=(newer if falsified else older).entry.id, error="EIO")
+
+
+@STORIES.of("P8", progress.check_errors)
 def full_array_leaves_a_size_in_doubt(story, falsified):
     image = story.holder("h0")
     story.fault("run_out_of_space", "h0", 2)

@@ -28,8 +28,8 @@ class Guest(Story):
             self.open("h1", file=file, path=f"guest/{file:x}.1@s").read(content)
         return self
 
-    def rolls_back(self, error=""):
-        self.add("h1", "rollback_snapshot", file=B, path="guest/b.1", target="s", error=error)
+    def rolls_back(self, error="", verb="rollback"):
+        self.add("h1", verb + "_snapshot", file=B, path="guest/b.1", target="s", error=error)
 
     def promises_broken(self):
         entries = sorted(self.entries, key=lambda entry: entry.start)
@@ -59,9 +59,10 @@ def test_a_snapshot_may_not_vanish():
 
 
 @pytest.mark.parametrize("content, is_right", [("second", True), ("after", False)])
-def test_a_rollback_brings_back_the_snapshot(content, is_right):
+@pytest.mark.parametrize("verb", ["rollback", "clone"])
+def test_a_rollback_brings_back_the_snapshot(content, is_right, verb):
     guest = Guest()
-    guest.finds(guest.first, guest.second).rolls_back()
+    guest.finds(guest.first, guest.second).rolls_back(verb=verb)
     guest.disks[B].do("read", length=BLOCK, result=[[BLOCK, getattr(guest, content)]])
     assert guest.promises_broken() == (set() if is_right else {"P11"})
 

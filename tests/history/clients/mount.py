@@ -279,7 +279,7 @@ class Image(contextlib.AbstractContextManager):
             run_atsfs("handoff", path, "--to", successor, *options)
 
     def ticket(self):
-        with self.mount.recorder.request("ticket", path=self.path):
+        with self.mount.recorder.request("ticket", path=self.path, result=self.handle):
             return run_atsfs("ticket", f"{self.mount.mountpoint}/{self.path}").strip()
 
     def vouch_on(self, mount, *word):

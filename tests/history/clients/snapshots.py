@@ -1,5 +1,6 @@
 """With `--snapshots`: a guest writes two disks, one write at a time, while other hosts snapshot
-both. It goes from host to host, and at times is rolled back in between. Its record lies apart."""
+both. It goes from host to host, and at times is rolled back in between. Then it goes on with
+clones of a snapshot, and its old disks are deleted. Its record lies apart."""
 
 import concurrent.futures
 import contextlib
@@ -18,21 +19,23 @@ from history.settings import KIB, MIB
 PAGE = 4 * KIB
 PLACES = (0, PAGE, MIB, 2 * MIB + PAGE)
 VISITS, SNAPSHOTS_PER_VISIT, MOST_KEPT = 5, 2, 3
+FIRST_CLONED_VISIT = 1  # by its end a rolled-back disk has been written, and a snapshot deleted
 
 
 class SnapshottedGuest(MultiHostUser):
     def __init__(self, settings, folder, number):
         super().__init__(settings, folder, number)
         self.recorder = functools.cache(lambda host: Recorder(Path(folder, SNAPSHOTS), host, self.clock))
-        self.directory, self.disks, self.kept, self.names = f"snapshots{number}", [], [], 0
+        self.home = self.directory = f"snapshots{number}"
+        self.disks, self.kept, self.names = [], [], 0
 
     def live(self):
-        """However slow the run, it takes, reads, rolls back to and deletes at least one snapshot."""
+        """However slow the run, it takes, reads, rolls back to, clones and deletes at least one snapshot."""
         self.clock.sleep_until(self.settings.begin)
         while True:
             self.insist(self.create_disks)
             for visit in range(VISITS):
-                if self.kept and self.stopped():
+                if visit > FIRST_CLONED_VISIT + 1 and self.stopped():
                     break
                 self.insist(self.visit)
                 self.read_all()
@@ -42,8 +45,10 @@ class SnapshottedGuest(MultiHostUser):
                     name = self.kept.pop(self.choices.randrange(len(self.kept)))
                     with contextlib.suppress(OSError), self.plain_mount() as mount:
                         self.command(mount, "delete", self.directory, name, "-r")
+                if visit == FIRST_CLONED_VISIT or (visit > FIRST_CLONED_VISIT and self.choices.random() < 0.3):
+                    self.go_on_with_clones(self.choices.choice(self.kept))
             self.insist(self.read_disks)
-            self.insist(self.delete_disks)
+            self.insist(self.delete_disks, self.home)
             if self.stopped():
                 return
 
@@ -66,8 +71,9 @@ class SnapshottedGuest(MultiHostUser):
             run_atsfs("snapshot", verb, *options, f"{mount.mountpoint}/{path}@{name}")
 
     def create_disks(self, mount):
-        self.delete_disks(mount)
-        os.mkdir(self.directory, dir_fd=mount.root)
+        self.delete_disks(mount, self.home)
+        os.mkdir(self.home, dir_fd=mount.root)
+        self.make_directory(mount)
         self.disks, self.kept = [], []
         for _ in range(2):
             with mount.create(self.directory) as disk:
@@ -75,11 +81,34 @@ class SnapshottedGuest(MultiHostUser):
                 disk.fsync()
             self.disks.append(disk)
 
-    def delete_disks(self, mount):
+    def make_directory(self, mount):
+        self.names += 1
+        self.directory = f"{self.home}/{self.names}"
+        os.mkdir(self.directory, dir_fd=mount.root)
+
+    def delete_disks(self, mount, directory):
         with contextlib.suppress(FileNotFoundError):
-            os.stat(self.directory, dir_fd=mount.root)
-            run_atsfs("snapshot", "delete", "-r", "--all", f"{mount.mountpoint}/{self.directory}")
-            shutil.rmtree(self.directory, dir_fd=mount.root)
+            os.stat(directory, dir_fd=mount.root)
+            run_atsfs("snapshot", "delete", "-r", "--all", f"{mount.mountpoint}/{directory}")
+            shutil.rmtree(directory, dir_fd=mount.root)
+
+    def clone_disks(self, mount, name):
+        """A clone keeps its disk's file name, which its stamps repeat. Each attempt has a new directory."""
+        self.make_directory(mount)
+        paths = [f"{self.directory}/{os.path.basename(disk.path)}" for disk in self.disks]
+        for disk, path in zip(self.disks, paths):
+            with mount.recorder.request("clone_snapshot", file=disk.file, path=disk.path, target=name):
+                run_atsfs("clone", f"{mount.mountpoint}/{disk.path}@{name}", f"{mount.mountpoint}/{path}")
+        return paths
+
+    def go_on_with_clones(self, name):
+        self.insist(self.read_disks)  # the last chance to judge a rollback or a deletion
+        self.read_all()
+        former = self.directory
+        for disk, path in zip(self.disks, self.insist(self.clone_disks, name)):
+            disk.path = path
+        self.kept = []
+        self.insist(self.delete_disks, former)
 
     def visit(self, mount):
         self.read_disks(mount)

@@ -43,6 +43,20 @@ uint8_t Edit::byte_at(uint64_t offset) const {
   return uint8_t(mixed >> 57) | 0x80;
 }
 
+void ContentHistory::inherit(const ContentHistory& origin, const Reader& taker) {
+  static const Fate ancestor{.name = "its origin"};
+  constexpr Moment long_ago{0, 0s};
+  for (Edit edit : origin.edits_) {
+    if (!is_visible(edit, taker)) continue;
+    edit.succeeded = is_owed(edit, taker);
+    edit.when.ended = std::min(settled(edit), taker.when.ended);
+    edit.synced = edit.published = long_ago;
+    edit.author = &ancestor;
+    edits_.push_back(edit);
+  }
+  inherited_ = edits_.size();
+}
+
 void ContentHistory::note_synced(const Fate& life, Interval sync) {
   for (Edit& edit : edits_) {
     if (edit.author != &life || edit.when.ended > sync.began) continue;

@@ -53,6 +53,9 @@ class ContentHistory {
   explicit ContentHistory(std::string name) : name_(std::move(name)) {}
 
   Edit& begin(Edit edit) { return edits_.emplace_back(edit); }
+  // For a new clone: it begins as whatever `taker`, who took its snapshot, could have read.
+  void inherit(const ContentHistory& origin, const Reader& taker);
+  bool has_own_edits() const { return edits_.size() > inherited_; }
   void note_synced(const Fate& life, Interval sync);
   void note_published(const Fate& life, Interval publish);
   const std::deque<Edit>& edits() const { return edits_; }
@@ -81,6 +84,7 @@ class ContentHistory {
 
   std::string name_;
   std::deque<Edit> edits_;
+  size_t inherited_ = 0;
 };
 
 }  // namespace atsfs::sim

@@ -50,10 +50,12 @@ class FenceWatcher {
   std::map<Incarnation, Fate*> owners_;
   std::map<Incarnation, Duration> last_beats_;  // a restart can beat in one of its two slots
   std::set<Incarnation> deposed_;
-  std::map<SlotIndex, Fate*> occupants_;  // live, or being fenced
+  std::map<SlotIndex, Fate*> occupants_;           // live, or being fenced
+  std::map<SlotIndex, SectorBytes> owners_words_;  // of a live slot, less its suspension
   std::map<SlotIndex, std::string> live_names_;
   std::map<SlotIndex, Incarnation> recoverers_;  // of the takeovers that are under way
   std::vector<SlotWrite> unflushed_;
+  std::map<const Fate*, Duration> last_roll_calls_;
   bool has_seen_damage_ = false;
   std::set<SlotIndex> destroyed_, drafted_;  // at any time, and now
   std::set<Incarnation> ownerless_;          // a mender has made them up

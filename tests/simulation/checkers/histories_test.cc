@@ -4,6 +4,7 @@
 #include "tests/simulation/checkers/content_history.h"
 #include "tests/simulation/checkers/lease_history.h"
 #include "tests/simulation/checkers/name_history.h"
+#include "tests/simulation/checkers/sync_excuses.h"
 
 namespace atsfs::sim {
 namespace {
@@ -114,6 +115,16 @@ TEST_F(Histories, ALeaseIsFreeOnlyOnceItsHolderIsRecovered) {
   leases.check_granted(reader, true, interval());
 }
 
+TEST_F(Histories, ALeaseIsAdoptedOnlyOnceItsHolderIsShutOut) {
+  LeaseHistory leases("file");
+  leases.begin({&writer, true, {timeline.now()}});
+  EXPECT_BREAKS(leases.note_adopted(writer, timeline.now()), "P4");
+  writer.shut_out = timeline.now();
+  EXPECT_BREAKS(leases.check_granted(reader, true, interval()), "P4");
+  leases.note_adopted(writer, timeline.now());
+  leases.check_granted(reader, true, interval());
+}
+
 TEST_F(Histories, ARenameWithAnUnknownOutcomeMovesTheFileOrNot) {
   NameHistory names;
   Place from{{}, "from"}, to{{}, "to"};
@@ -125,6 +136,47 @@ TEST_F(Histories, ARenameWithAnUnknownOutcomeMovesTheFileOrNot) {
   names.check_value(to, interval(), 7);
   EXPECT_BREAKS(names.check_value(to, interval(), 8), "P10");
   EXPECT_EQ(names.files_that_must_exist(), std::set<Value>{7});
+}
+
+SyncExcuses after_writes(int count) {
+  SyncExcuses excuses;
+  while (count-- > 0) {
+    excuses.begin_write();
+    excuses.end_write(true, Instant{});
+  }
+  return excuses;
+}
+
+TEST(SyncExcuses, AreOneForEachWriteAndAtMost32) {
+  for (int writes : {0, 1, 32, 40}) {
+    SyncExcuses excuses = after_writes(writes);
+    for (int syncs = 1; syncs <= 41; ++syncs) {
+      excuses.add_sync(Instant{} + 50ms);
+      EXPECT_EQ(excuses.suffice(), syncs <= writes && syncs <= 32);
+    }
+  }
+}
+
+TEST(SyncExcuses, CountAWriteUnderWayOnlyIfItSucceeds) {
+  for (bool succeeds : {true, false}) {
+    SyncExcuses excuses = after_writes(1);
+    excuses.begin_write();
+    excuses.add_sync(Instant{});
+    excuses.add_sync(Instant{});
+    EXPECT_TRUE(excuses.suffice());
+    excuses.end_write(succeeds, Instant{});
+    EXPECT_EQ(excuses.suffice(), succeeds);
+  }
+}
+
+TEST(SyncExcuses, AreRenewedOnlyByAWriteThatSucceeds) {
+  for (bool succeeds : {true, false}) {
+    SyncExcuses excuses = after_writes(1);
+    excuses.begin_write();
+    excuses.add_sync(Instant{} + 51ms);
+    excuses.end_write(succeeds, Instant{} + 52ms);
+    EXPECT_EQ(excuses.suffice(), succeeds);
+  }
 }
 
 }  // namespace

@@ -30,6 +30,8 @@ class LeaseHistory {
   // `heir` says that it adopted whatever lease `dead` had when it crashed. So nobody else has had
   // that lease before the heir was asked to hand it off, if it ever was.
   void check_carried(const Fate& dead, const Fate& heir, bool writable, Moment handoff = {}) const;
+  // An heir has adopted the lease of `dead`, whose slot may not say "recovered" yet.
+  void note_adopted(const Fate& dead, Moment now);
 
   // Some live host has the writer lease, and has had it since then.
   bool is_written_since(Moment moment) const;

@@ -8,6 +8,7 @@
 #include "image/image.h"
 #include "map/snapshots.h"
 #include "tests/simulation/cluster/simulated_cluster.h"
+#include "volume/clones.h"
 
 namespace atsfs::sim {
 namespace {
@@ -65,6 +66,44 @@ TEST(VersionsOnThreads, WorkersFindTheDataThroughSnapshotsAndCollections) {
   }
   EXPECT_EQ(content.root().live_blocks, 3 * mebibytes.size());
   ASSERT_TRUE(cluster.run(file->close()));
+}
+
+TEST(VersionsOnThreads, WorkersOfTwoClonesShareAnOriginWhoseLeavesComeAndGo) {
+  ClusterOptions options{.hosts = 1};
+  options.mount.map_cache_bytes = page_bytes;
+  SimulatedCluster cluster(options);
+  Volume& volume = cluster.volume(0);
+  const auto image = cluster.run(volume.create(root_directory, "template", {0644})).value().handle;
+  Bytes page(page_bytes, 0xAB);
+  const iovec data = as_iovec(page);
+  constexpr uint32_t end = 60'000, step = 1000;
+  auto write = [&](Handle& file, uint64_t mebibyte) {
+    return cluster.run(file.write(mebibyte * block_bytes, {&data, 1}));
+  };
+  for (const uint32_t mebibyte : mebibytes) ASSERT_TRUE(write(*image, mebibyte));
+  for (uint32_t mebibyte = 0; mebibyte < end; mebibyte += step)
+    ASSERT_TRUE(write(*image, mebibyte));
+  ASSERT_TRUE(cluster.run(volume.snapshots().create({image->id()}, "s")));
+  std::vector<std::unique_ptr<Handle>> clones;
+  std::atomic<uint64_t> looks = 0;
+  std::vector<std::jthread> workers;
+  for (const char* name : {"one", "two"}) {
+    const CloneOrder order{image->id(), "s", root_directory, name, {0644}};
+    const FileId id = cluster.run(volume.snapshots().clone(order)).value();
+    Handle& clone = *clones.emplace_back(cluster.run(volume.open(id)).value());
+    ASSERT_TRUE(cluster.run(clone.set_access(Access::exclusive)));
+    workers.emplace_back(look_until_stopped, std::ref(*clone.image().content()->map()),
+                         ThreadId{uint8_t(clones.size())}, std::ref(looks));
+  }
+  for (uint32_t mebibyte = 0; mebibyte < end; mebibyte += step) {
+    looks.wait(looks.load());
+    ASSERT_TRUE(write(*clones[0], mebibyte));
+    ASSERT_TRUE(cluster.run(clones[1]->read((end - step - mebibyte) * block_bytes, {&data, 1})));
+  }
+  workers.clear();
+  EXPECT_EQ(volume.snapshots().context().origins.size(), 1);
+  for (const auto& clone : clones) ASSERT_TRUE(cluster.run(clone->close()));
+  ASSERT_TRUE(cluster.run(image->close()));
 }
 
 }  // namespace

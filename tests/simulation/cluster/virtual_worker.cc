@@ -19,6 +19,16 @@ void VirtualWorker::send(std::coroutine_handle<> coroutine) {
   schedule(last_arrival_ - now(), coroutine);
 }
 
+// The seed decides whether the core is asleep.
+void VirtualWorker::bring(std::coroutine_handle<> coroutine, Runtime& core) {
+  if (dice_.one_in(2)) return core.send(coroutine);
+  schedule(0s, [this, coroutine] {
+    is_running_ = false;
+    const Visit visit(*this);
+    coroutine.resume();
+  });
+}
+
 TimerId VirtualWorker::schedule(Duration delay, std::function<void()> action) {
   const TimerId timer = timers_.add(now() + std::max(delay, Duration(0)), std::move(action));
   arm_alarm();

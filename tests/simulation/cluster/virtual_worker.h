@@ -4,11 +4,12 @@
 #pragma once
 
 #include "base/virtual_time.h"
+#include "base/visit.h"
 #include "tests/simulation/dice.h"
 
 namespace atsfs::sim {
 
-class VirtualWorker final : public Runtime {
+class VirtualWorker final : public Runtime, public Visitor {
  public:
   VirtualWorker(VirtualHost& host, uint64_t seed, Duration longest_doze);
   VirtualWorker(const VirtualWorker&) = delete;
@@ -27,6 +28,7 @@ class VirtualWorker final : public Runtime {
   void send(std::coroutine_handle<> coroutine) override;
   TimerId schedule(Duration delay, std::function<void()> action) override;
   void cancel(TimerId timer) override { timers_.cancel(timer); }
+  void bring(std::coroutine_handle<> coroutine, Runtime& core) override;
 
  private:
   Duration some_doze();

@@ -1,6 +1,6 @@
 #include "tests/simulation/crashes/crash_operations.h"
 
-#include "volume/snapshots.h"
+#include "tests/simulation/users/checked_snapshots.h"
 
 namespace atsfs::sim {
 namespace {
@@ -150,14 +150,95 @@ Act collect(Stage& stage) {
   return [&] { stage.begin(stage.cluster.volume(0).snapshots().remove(file.id(), "old")); };
 }
 
+Task<Status> make_clone(Stage& stage, FileId image) {
+  const Moment taken = stage.referee.now();
+  const Reader taker = stage.referee.reader(stage.life(0), {taken, taken}, taken, true);
+  CO_TRY(co_await stage.client(0).clone(image, "base", taker, in_root("clone")));
+  co_return ok();
+}
+
+FileId snapshotted_template(Stage& stage) {
+  CheckedFile& file = stage.create(0, "image");
+  stage.populate(file, 0, 3);
+  const FileId image = file.id();
+  stage.must(stage.cluster.volume(0).snapshots().create({image}, "base"));
+  stage.close(file);
+  return image;
+}
+
+Act clone(Stage& stage) {
+  const FileId image = snapshotted_template(stage);
+  settle(stage);
+  return [&stage, image] { stage.begin(make_clone(stage, image)); };
+}
+
+// Its new end lies within a page, which takes a first write over the origin's data.
+Act truncate_a_clone(Stage& stage) {
+  stage.must(make_clone(stage, snapshotted_template(stage)));
+  CheckedFile& file = stage.open(0, "clone");
+  settle(stage);
+  return [&] { stage.begin(shrink_and_extend(file)); };
+}
+
+Task<Status> write_and_rewrite(CheckedFile& file) {
+  CO_TRY(co_await file.write(block_bytes, page_bytes));
+  CO_TRY(co_await file.write(0, 2 * page_bytes));
+  co_return co_await file.write(0, page_bytes);
+}
+
+Act early_answer(Stage& stage) {
+  CheckedFile& file = migrated_image(stage);
+  stage.must(stage.cluster.volume(0).snapshots().create({file.id()}, "old"));
+  stage.must(file.write(2 * block_bytes, page_bytes));
+  settle(stage);
+  return [&] { stage.begin(write_and_rewrite(file)); };
+}
+
+// Of a template with one block, and another that only the template reads.
+FileId stopped_clone(Stage& stage) {
+  CheckedSnapshots snapshots(stage.referee);
+  CheckedFile& file = stage.create(1, "template");
+  stage.populate(file, 0, 1);
+  stage.must(snapshots.take(stage.life(1), file, "base"));
+  stage.must(snapshots.clone(stage.client(1), file.id(), "base", in_root("clone")));
+  stage.populate(file, 0, 1);
+  stage.close(file);
+  return stage.must(stage.client(0).lookup(in_root("clone"))).id;
+}
+
+Act delete_template(Stage& stage) {
+  stopped_clone(stage);
+  settle(stage);
+  return [&] { stage.begin(stage.client(0).unlink(in_root("template"))); };
+}
+
+// That frees its deleted template too.
+Act flatten(Stage& stage) {
+  const FileId clone = stopped_clone(stage);
+  stage.must(stage.client(0).unlink(in_root("template")));
+  settle(stage);
+  return [&stage, clone] { stage.begin(stage.cluster.volume(0).snapshots().flatten(clone)); };
+}
+
 constexpr CrashOperation operations[] = {
-    {"mount", mount},           {"unmount", unmount},
-    {"claim", claim},           {"first_write", first_write},
-    {"checkpoint", checkpoint}, {"discard", discard},
-    {"truncate", truncate},     {"create", create},
-    {"unlink", unlink},         {"rename", rename},
-    {"handoff", handoff},       {"takeover", takeover},
+    {"mount", mount},
+    {"unmount", unmount},
+    {"claim", claim},
+    {"first_write", first_write},
+    {"checkpoint", checkpoint},
+    {"discard", discard},
+    {"truncate", truncate},
+    {"create", create},
+    {"unlink", unlink},
+    {"rename", rename},
+    {"handoff", handoff},
+    {"takeover", takeover},
     {"collect", collect},
+    {"clone", clone, true},
+    {"truncate_a_clone", truncate_a_clone, true},
+    {"early_answer", early_answer},
+    {"delete_template", delete_template, true},
+    {"flatten", flatten, true},
 };
 
 }  // namespace

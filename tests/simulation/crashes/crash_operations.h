@@ -11,6 +11,7 @@ struct CrashOperation {
   const char* name;
   // Sets the scene, and returns what sets host 0 to work without waiting for it.
   std::function<void()> (*prepare)(Stage& stage);
+  bool is_long = false;  // so only a thorough run tries every manner at every step
 };
 
 std::span<const CrashOperation> crash_operations();

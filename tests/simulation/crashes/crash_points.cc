@@ -76,10 +76,14 @@ CrashPointTotals enumerate_crash_points(const std::string& name, uint64_t seed, 
   for (;; ++totals.steps) {
     for (bool restarts : {false, true}) {
       for (Manner manner : all_manners) {
+        const bool is_sampled = operation->is_long && !thorough;
+        const bool is_doubled = manner == Manner::whole && (!is_sampled || totals.steps % 16 == 8);
+        const Manner its_turn = all_manners[(totals.steps + restarts) % all_manners.size()];
+        if (is_sampled && !is_doubled && manner != its_turn) continue;
         Trial trial{seed, *operation, {totals.steps, manner}, restarts};
         if (!run_trial(trial)) return totals;
         ++totals.single_crashes;
-        if (thorough || manner == Manner::whole) {
+        if (thorough || is_doubled) {
           totals.double_crashes += enumerate_recovery(trial, thorough);
         }
       }

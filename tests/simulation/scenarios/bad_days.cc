@@ -150,6 +150,21 @@ SCENARIO(a_fleet_that_mounts_in_turn_fits_the_keys) {
   }
 }
 
+// For one limit in four, some host's last session takes the last place, and is not refused.
+SCENARIO(hosts_take_the_keys_that_the_lun_allows_and_leave_room_for_the_next) {
+  Fleet fleet(seed, {.hosts = 52, .keys = uint32_t(195 + (seed - 1) % 4)});
+  const size_t limit = fleet.cluster.options().array.max_registrations;
+  for (size_t host = 0; host < fleet.cluster.hosts(); ++host) {
+    fleet.mount(host);
+    if (host < 47) continue;
+    fleet.cluster.run_for(1min);
+    require(host > 47 || fleet.keys() == 191, "progress", "48 hosts have {} keys", fleet.keys());
+    require(fleet.keys() < limit, "progress", "{} hosts have left no room", host + 1);
+  }
+  fleet.require_room_for_a_repair();
+  fleet.finish_day(0);
+}
+
 // The first 41 take four keys each, so the LUN fills before they have heard of the others.
 SCENARIO(a_crowd_that_joins_a_fleet_fits_the_keys) {
   for (const Site site : {Site{}, four_paths, Site{.paths = 4, .kernel_paths = true}}) {
@@ -169,8 +184,10 @@ SCENARIO(a_crowd_that_joins_a_fleet_fits_the_keys) {
   }
 }
 
-// Once the grace has ended, their guests are restarted four at a time, `gap` apart.
-void lose_32_hosts(uint64_t seed, Duration gap, uint64_t most_resets) {
+enum class Needs { at_once, in_waves, in_turn };
+
+// Their guests are restarted once the grace has ended.
+void lose_32_hosts(uint64_t seed, Needs needs) {
   constexpr size_t dead = 32;
   Fleet fleet(seed, {});
   fleet.mount_with_images();
@@ -183,7 +200,8 @@ void lose_32_hosts(uint64_t seed, Duration gap, uint64_t most_resets) {
   Restarts restarts{&fleet.restart_guest(0, dead)};
   fleet.cluster.run_for(default_grace);
   for (size_t host = 1; host < dead; ++host) {
-    if (host % 4 == 0) fleet.cluster.run_for(gap);
+    if (needs == Needs::in_waves && host % 4 == 0) fleet.cluster.run_for(1100ms);
+    if (needs == Needs::in_turn) require_writable(fleet, restarts, died, 30s);
     restarts.push_back(&fleet.restart_guest(host, dead + host));
   }
   require_writable(fleet, restarts, died, 30s);
@@ -193,13 +211,16 @@ void lose_32_hosts(uint64_t seed, Duration gap, uint64_t most_resets) {
     require(changes <= 2 * dead + 8 && logins <= 8, "P9",
             "it cost {} changes of keys and {} logins", changes, logins);
   }
-  fleet.finish_day(most_resets);
+  fleet.finish_day(2);
 }
 
-SCENARIO(the_death_of_32_hosts_costs_two_resets_at_most) { lose_32_hosts(seed, 0s, 2); }
-
-// The needs come in eight waves, and each may cost a reset.
-SCENARIO(needs_for_32_dead_hosts_may_come_over_eight_seconds) { lose_32_hosts(seed, 1100ms, 8); }
+SCENARIO(the_death_of_32_hosts_costs_two_resets_at_most) { lose_32_hosts(seed, Needs::at_once); }
+SCENARIO(needs_for_32_dead_hosts_may_come_over_eight_seconds) {
+  lose_32_hosts(seed, Needs::in_waves);
+}
+SCENARIO(each_of_32_dead_hosts_may_be_needed_only_after_the_last) {
+  lose_32_hosts(seed, Needs::in_turn);
+}
 
 // Their graces end at three different heartbeats of the host that needs them.
 SCENARIO(hosts_that_die_within_two_seconds_share_one_reset) {
@@ -249,10 +270,10 @@ SCENARIO(a_host_that_did_not_fall_silent_with_many_waits_for_a_need) {
   fleet.finish_day(2);
 }
 
-void cut_all_power(uint64_t seed, bool with_new_identities, Duration limit = 1min,
-                   uint64_t most_resets = 2, uint64_t changes_each = 20) {
+void cut_all_power(uint64_t seed, bool with_new_identities, Site site = {}) {
+  constexpr uint64_t changes_each = 20;
   constexpr Duration outage = 10s;
-  Fleet fleet(seed, {});
+  Fleet fleet(seed, site);
   fleet.mount_with_images();
   for (size_t host = 0; host < fleet.cluster.hosts(); ++host) {
     fleet.faults.crash(fleet.life(host));
@@ -269,25 +290,21 @@ void cut_all_power(uint64_t seed, bool with_new_identities, Duration limit = 1mi
   for (size_t host = 0; host < fleet.cluster.hosts(); ++host) {
     restarts.push_back(&fleet.restart_guest(host, host));
   }
-  require_writable(fleet, restarts, back, limit);
+  require_writable(fleet, restarts, back, 1min);
   const uint64_t changes = fleet.count(reserve_out) - changes_before;
   trace("it cost {} changes of keys", changes);
   require(changes <= changes_each * fleet.cluster.hosts(), "P9", "it cost {} changes of keys",
           changes);
   fleet.require_room_for_a_repair();
-  fleet.finish_day(most_resets);
+  fleet.finish_day(2);
 }
 
 SCENARIO(a_power_cut_of_everything_costs_a_minute_at_most) { cut_all_power(seed, false); }
 
-// The old keys fill the LUN until one of the few hosts that find room has taken their owners over.
-SCENARIO(hosts_that_boot_with_new_initiator_names_wait_for_room) { cut_all_power(seed, true); }
-
-// Each takes over only its own last life. So they get in by waves of about 20 s, nine at most.
-// Nothing promises that they share resets, so each takeover may have one.
-SCENARIO(hosts_that_boot_with_new_initiator_names_get_in_by_waves) {
-  constexpr int waves = 9;
-  cut_all_power(seed, true, waves * 20s, Site{}.hosts, waves * 6);
+// The old keys fill the LUN until one of the few hosts that find room has suspended their owners.
+SCENARIO(hosts_that_boot_with_new_initiator_names_wait_for_room) {
+  for (const Site site : {Site{}, four_paths, Site{.hosts = 48, .keys = 193}})
+    cut_all_power(seed, true, site);
 }
 
 // Every host loses writes there. With four paths, the controller has two of the ports.

@@ -113,7 +113,7 @@ SCENARIO(the_reservation_outlasts_every_host_and_old_keys_go) {
 }
 
 // Reservation commands are the least trodden code of any array, and some hold up the whole LUN.
-void rest_with_keys(uint64_t seed, size_t max_keys, size_t sessions) {
+void rest_with_keys(uint64_t seed, size_t max_keys, size_t keys) {
   ClusterOptions options = small_cluster(seed, 48);
   options.device.max_keys = max_keys;
   options.workers = 3;
@@ -129,8 +129,8 @@ void rest_with_keys(uint64_t seed, size_t max_keys, size_t sessions) {
     return commands;
   };
   stage.cluster.run_for(1min);  // the key that `format` left is swept
-  require(stage.cluster.array().reservations().registrations.size() == 48 * sessions, "progress",
-          "not every host has its {} sessions", sessions);
+  require(stage.cluster.array().reservations().registrations.size() == keys, "progress",
+          "the hosts do not have {} keys", keys);
   const uint64_t changes = count(san::Operation::reserve_out);
   const uint64_t reads = count(san::Operation::reserve_in);
   stage.cluster.run_for(2min);
@@ -141,8 +141,9 @@ void rest_with_keys(uint64_t seed, size_t max_keys, size_t sessions) {
 }
 
 SCENARIO(hosts_at_rest_change_no_key_and_seldom_read_them) {
-  rest_with_keys(seed, 256, 4);
-  rest_with_keys(seed, DeviceOptions().max_keys, 3);
+  rest_with_keys(seed, 256, 48 * 4);
+  rest_with_keys(seed, assumed_key_limit, 48 * 3);
+  rest_with_keys(seed, DeviceOptions().max_keys, 47 * 4 + 3);
 }
 
 // Trap 5: a stranger releases the reservation, and perhaps takes a weaker one.

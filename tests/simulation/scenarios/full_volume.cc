@@ -9,15 +9,17 @@ namespace {
 constexpr size_t hosts = 120;
 constexpr uint32_t regions = 256 * 1024;  // as for 256 TiB
 
-ClusterOptions large_site(uint64_t seed, uint32_t region_blocks) {
+ClusterOptions large_site(uint64_t seed, uint32_t region_blocks, uint32_t guests_commands) {
   ClusterOptions options = small_cluster(seed, hosts);
   options.mount_all = options.array.volatile_cache = false;
   options.array = san::limited_array(options.array);
+  options.array.commands_per_second -= guests_commands;
   options.format.grace = default_grace;
   options.format.stale_window = default_stale_window;
   options.format.region_bytes = region_blocks * block_bytes;
   options.format.max_hosts = options.format.max_files = max_host_slots;
   options.mount.reserve_bytes = 0;
+  if (guests_commands > 0) options.mount.pool_blocks = 0;  // the default
   fit_array(options, regions);
   return options;
 }
@@ -25,10 +27,11 @@ ClusterOptions large_site(uint64_t seed, uint32_t region_blocks) {
 // The blocks that it marks as used belong to no file, so there can be no check at its end.
 class FullSite : public Stage {
  public:
-  FullSite(uint64_t seed, uint32_t region_blocks, uint32_t free_regions)
-      : Stage(large_site(seed, region_blocks)) {
+  FullSite(uint64_t seed, uint32_t region_blocks, uint32_t free_regions,
+           uint32_t guests_commands = 0, uint32_t crumbs = 0)
+      : Stage(large_site(seed, region_blocks, guests_commands)) {
     referee.note_scarcity();
-    use_all_but(free_regions);
+    use_all_but(free_regions + crumbs, crumbs > 0 ? 1 : region_blocks);
     require(cluster.mount_all().has_value(), "progress", "a mount failed");
     for (size_t host = 0; host < hosts; ++host) {
       images_.push_back(&create(host, fmt::format("image{}", host)));
@@ -64,6 +67,18 @@ class FullSite : public Stage {
     return written_;
   }
 
+  Task<Status> time_overwrites(CheckedFile& image, std::vector<Duration>* times) {
+    do {
+      const Duration began = cluster.world().elapsed();
+      CO_TRY(co_await image.write(0, page_bytes));
+      times->push_back(cluster.world().elapsed() - began);
+      co_await cluster.world().sleep(std::max<Duration>(5ms - times->back(), 0s));
+    } while (is_timing);
+    co_return ok();
+  }
+
+  bool is_timing = true;
+
  private:
   template <typename Record, typename Change>
   void amend(Sector address, Change change) {
@@ -75,20 +90,23 @@ class FullSite : public Stage {
     cluster.array().poke(address, bytes);
   }
 
-  void use_all_but(uint32_t free_regions) {
+  void use_all_but(uint32_t free_regions, uint32_t free_in_each) {
     const Geometry& geometry = cluster.geometry();
     std::set<RegionIndex> spared;
     while (spared.size() < free_regions)
       spared.insert({uint32_t(cluster.world().random() % regions)});
     BlockBitmap all;
     for (uint32_t offset = 0; offset < geometry.region_blocks; ++offset) all.set(offset, true);
+    BlockBitmap some = all;
+    for (uint32_t offset = 0; offset < free_in_each; ++offset) some.set(offset, false);
     for (RegionIndex index; index.value < geometry.regions; ++index) {
-      if (spared.contains(index)) continue;
-      amend<RegionRecord>(geometry.region(index), [&](RegionRecord& region) { region.used = all; });
+      amend<RegionRecord>(geometry.region(index), [&](RegionRecord& region) {
+        region.used = spared.contains(index) ? some : all;
+      });
     }
     amend<SlotRecord>(geometry.slot({}), [&](SlotRecord& slot) {
       slot.bulletin.used = slot.bulletin.used_at_tail =
-          int64_t(geometry.regions - free_regions) * geometry.region_blocks;
+          int64_t(geometry.regions) * geometry.region_blocks - int64_t(free_regions) * free_in_each;
     });
   }
 
@@ -114,6 +132,24 @@ SCENARIO(a_large_volume_fills_to_its_last_block_and_then_says_so) {
   FullSite site(seed, region_blocks, free_regions);
   require(site.grow(100, 16) == region_blocks * free_regions, "P7", "ENOSPC came too soon");
   require(site.grow(1, 0.25) == 0, "P2", "a full volume had space");
+}
+
+// The last blocks are each in a region of their own, and guests take 45% of the array's commands.
+SCENARIO(hosts_that_gather_the_last_blocks_leave_the_array_to_the_guests) {
+  constexpr uint32_t crumbs = 12'000;
+  FullSite site(seed, 256, 0, 45'000, crumbs);
+  CheckedFile& guest = site.create(0, "guest");
+  site.populate(guest, 0, 1);
+  std::vector<Duration> times;
+  const auto& timing = site.begin(site.time_overwrites(guest, &times));
+  require(site.grow(direct_entries, 64) == crumbs - 1, "P7", "ENOSPC came too soon");
+  site.is_timing = false;
+  site.wait_until([&] { return timing.has_value(); }, "the guest has its answer");
+  std::ranges::sort(times);
+  const Duration p99 = times[times.size() * 99 / 100];
+  trace("overwrites took {} in the median, and {} at p99", format_duration(times[times.size() / 2]),
+        format_duration(p99));
+  require(p99 < 2ms, "progress", "the p99 of overwrites was {}", format_duration(p99));
 }
 
 SCENARIO(the_last_region_gets_round_all_hungry_hosts) {

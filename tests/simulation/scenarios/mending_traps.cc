@@ -1,4 +1,6 @@
 // Mending beside a second fault, and beside damage that is not what it seems.
+#include "claim/damage_watch.h"
+#include "image/image.h"
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/scenarios/mending_site.h"
 
@@ -38,6 +40,135 @@ SCENARIO(a_recoverer_that_missed_the_call_is_heard_before_its_victims_slot_is_me
   site.cluster.run_for(12s);
   site.must(site.open(mender, "theirs").verify());
   site.finish();
+}
+
+// Only a mender puts a lease where there was none.
+std::optional<LeaseRecord> as_mended_by(const san::CommandView& command, const Geometry& geometry,
+                                        Sector lease) {
+  if (command.operation != Operation::compare_and_write) return std::nullopt;
+  const auto next =
+      decode<LeaseRecord>(std::span(command.request.data).last(sector_bytes), geometry, lease);
+  const bool was_whole =
+      is_record_of(std::span(command.request.data).first(sector_bytes), geometry, lease);
+  return next && !was_whole ? std::optional(next->record) : std::nullopt;
+}
+
+// The first checkpoint changes the lease behind its holder's copy.
+SCENARIO(a_lease_that_was_released_while_damaged_is_mended_as_free) {
+  Site site(seed);
+  CheckedFile& file = site.create(0, "new");
+  site.populate(file, 0, 1);
+  site.must(file.handle().publish());
+  const Sector lease = site.geometry.lease(file.id().index);
+  site.referee.note_failing_commands();
+  site.strike(lease, Harm::noise);
+  site.cluster.intercept = [&](Life&, const san::CommandView& command) {
+    const bool is_hit = command.operation == Operation::compare_and_write &&
+                        command.ranges.front().first == lease.value;
+    return is_hit ? san::Treatment{medium_error} : san::Treatment{};
+  };
+  site.close(file);
+  site.cluster.intercept = [&](Life&, const san::CommandView& command) {
+    const std::optional<LeaseRecord> mended = as_mended_by(command, site.geometry, lease);
+    require(!mended || !mended->writer, "P5", "the lease was mended as held");
+    return san::Treatment{};
+  };
+  site.await_mending();
+  site.must(site.open(1, "new").set_access(Access::exclusive), "P5");
+}
+
+// Its holder has answered the mender, whose last command outlasts the release's wait for it.
+void release_behind_the_mender(Site& site, Access held,
+                               const std::function<void(CheckedFile&)>& release) {
+  CheckedFile& file = site.create(0, "new");
+  if (held != Access::none) site.must(file.set_access(Access::exclusive));
+  site.populate(file, 0, 1);
+  if (held == Access::shared) site.must(file.set_access(held));
+  const Sector lease = site.geometry.lease(file.id().index);
+  HostSession& mender = site.theirs->handle().image().context().session;
+  const Duration delay = 8 * mender.patience();
+  site.referee.note_failing_commands();
+  site.strike(lease, Harm::noise);
+  bool is_held_up = false;
+  site.cluster.intercept = [&](Life& life, const san::CommandView& command) {
+    if (!as_mended_by(command, site.geometry, lease)) return san::Treatment{};
+    is_held_up = true;
+    return site.faults.hold(life, command.id, hold_in_fabric, delay);
+  };
+  mender.damage_watch()->report(lease);
+  site.wait_until([&] { return is_held_up; }, "the mender writes the lease");
+  release(file);
+  site.cluster.intercept = nullptr;
+  site.await_mending();
+  site.cluster.run_for(delay);
+}
+
+SCENARIO(a_lease_that_is_mended_as_held_after_its_release_is_given_back) {
+  Site site(seed);
+  release_behind_the_mender(site, Access::none, [&](CheckedFile& file) { site.close(file); });
+  site.must(site.open(1, "new").set_access(Access::exclusive), "P5");
+}
+
+SCENARIO(a_reader_that_leaves_behind_the_mender_lets_writers_in) {
+  Site site(seed);
+  release_behind_the_mender(site, Access::shared, [&](CheckedFile& file) { site.close(file); });
+  site.must(site.open(1, "new").set_access(Access::exclusive), "P5");
+}
+
+SCENARIO(a_reader_that_leaves_a_damaged_lease_lets_writers_in) {
+  Site site(seed);
+  CheckedFile& file = site.create(0, "new");
+  site.must(file.set_access(Access::exclusive));
+  site.must(file.set_access(Access::shared));
+  site.referee.note_failing_commands();
+  site.strike(site.geometry.lease(file.id().index), Harm::noise);
+  site.close(file);
+  site.await_mending();
+  site.must(site.open(1, "new").set_access(Access::exclusive), "P5");
+}
+
+void require_a_reader(Site& site) {
+  require(
+      failed_with(site.cluster.run(site.open(1, "new").set_access(Access::exclusive)), Code::busy),
+      "P4", "a writer was let in beside a reader");
+}
+
+SCENARIO(a_writer_that_turns_reader_behind_the_mender_keeps_writers_out) {
+  Site site(seed);
+  release_behind_the_mender(site, Access::exclusive,
+                            [&](CheckedFile& file) { site.must(file.set_access(Access::shared)); });
+  require_a_reader(site);
+}
+
+SCENARIO(a_writer_that_turns_reader_of_a_damaged_lease_keeps_writers_out) {
+  Site site(seed);
+  CheckedFile& file = site.create(0, "new");
+  site.populate(file, 0, 1);
+  site.must(file.handle().publish());
+  site.must(file.set_access(Access::exclusive));
+  site.referee.note_failing_commands();
+  site.strike(site.geometry.lease(file.id().index), Harm::noise);
+  site.must(file.set_access(Access::shared));
+  site.await_mending();
+  require_a_reader(site);
+}
+
+SCENARIO(a_mended_inode_never_has_rights_that_were_taken_away) {
+  for (const bool is_seen : {true, false}) {
+    Site site(seed);
+    const FileId file = site.base->id();
+    site.must(site.cluster.volume(0).change_attributes(file, {.mode = 0666, .user = 7}));
+    site.must(site.cluster.volume(1).attributes(file));
+    site.must(site.cluster.volume(0).change_attributes(file, {.mode = 0640, .user = 8}));
+    if (is_seen) site.must(site.cluster.volume(1).attributes(file));
+    require(site.must(site.cluster.volume(1).list_xattrs(file)).empty(), "P10", "the date shows");
+    site.faults.crash(site.life(0));
+    site.strike(site.geometry.inode(file.index), Harm::noise);
+    const Ownership mended = site.must(site.cluster.volume(1).attributes(file)).ownership;
+    require(mended.mode == (is_seen ? 0640 : 0600) && mended.user == (is_seen ? 8 : 0), "P10",
+            "it has mode {:o} and user {}", mended.mode, mended.user);
+    site.must(site.base->verify());
+  }
 }
 
 // The last life of host 1 has taken a lock, and written nothing that its journal would show.
@@ -86,6 +217,33 @@ SCENARIO(an_outdated_copy_is_no_reason_to_write_over_a_page_that_may_come_back) 
   site.finish();
 }
 
+// The caller is passed over while it is paused. It has the lowest slot, so it leads again when it
+// comes back, and by then its peers can read the page.
+SCENARIO(a_mender_goes_on_after_a_peer_has_made_its_page_readable) {
+  Site site(seed);
+  size_t caller = 0;
+  while (site.cluster.volume(caller).incarnation().slot != SlotIndex{0}) ++caller;
+  site.strike(site.geometry.directory(root_directory.index), Harm::unreadable);
+  auto look_up = [](Client& client) -> Task<Status> {
+    CO_TRY(co_await client.lookup(in_root("spare0")));
+    co_return ok();
+  };
+  const auto& first = site.begin(look_up(site.client(caller)));
+  const Sector slot = site.geometry.slot({0});
+  auto has_called = [&] {
+    SectorBytes bytes;
+    site.cluster.array().peek(slot, bytes);
+    return decode<SlotRecord>(bytes, site.geometry, slot)->record.bulletin.call.number != 0;
+  };
+  site.wait_until(has_called, "a host calls");
+  site.cluster.run_for(20ms);
+  site.faults.pause(site.life(caller), site.window() * 2 / 3);
+  const auto& second = site.begin(look_up(site.client((caller + 1) % 3)));
+  site.wait_until([&] { return first && second; }, "the lookups return");
+  require(*first && *second, "P8", "a lookup failed");
+  site.finish();
+}
+
 // A write does not cure it, since the sectors are sound.
 SCENARIO(a_host_that_alone_cannot_read_the_slots_is_taken_over) {
   Site site(seed);
@@ -99,6 +257,58 @@ SCENARIO(a_host_that_alone_cannot_read_the_slots_is_taken_over) {
   CheckedFile& heir = site.open(2, "theirs");
   site.must(heir.set_access(Access::exclusive));
   site.must(heir.verify());
+  site.finish();
+}
+
+// The slots are destroyed before the restart can end its predecessor, whose journal is therefore
+// replayed a second time, under an image that has been written since.
+SCENARIO(a_second_replay_spares_what_a_restart_has_adopted) {
+  Site site(seed);
+  Life& dead = site.life(0);
+  const FileId id = site.ours->id();
+  site.populate(*site.ours, 3, 2);
+  site.must(site.ours->zero(0, block_bytes, ZeroMode::punch, true));
+  site.cluster.machine(0).mount.inherited_files.push_back({id, dead.volume().lineage()});
+  const Incarnation victim = dead.volume().incarnation();
+  site.faults.crash(dead);
+  auto writes_its_event = [&](Life&, const san::CommandView& command) {
+    return command.operation == Operation::compare_and_write &&
+           command.ranges.front().first == site.geometry.event(victim).value;
+  };
+  site.tripwire.arm(writes_its_event, 0, [&](Life& life, const san::CommandView& command) {
+    site.faults.later(0s, [&] { site.strike(site.geometry.slot(victim.slot), Harm::noise); });
+    return site.faults.hold(life, command.id, hold_in_fabric, 1ms);
+  });
+  site.mount(0);
+  site.cluster.machine(0).mount.inherited_files.clear();
+  require(site.cluster.volume(0).adopted(id).writer, "progress", "nothing was adopted");
+  site.referee.file(id).leases.note_adopted(dead.fate, site.referee.now());
+  CheckedFile& image = site.open(0, "ours");
+  site.must(image.set_access(Access::exclusive));
+  site.cluster.run(site.cluster.volume(0).end_adoption());
+  site.must(image.zero(3 * block_bytes, block_bytes, ZeroMode::punch, true));
+  site.populate(image, 0, 1);
+  require(!dead.fate.recovered.has_come(), "progress", "the first takeover was finished");
+  site.wait_for_recovery(dead);
+  site.await_mending();
+  site.must(image.verify(), "P1");
+  site.finish();
+}
+
+// The tidier gives a file up at the second damage that it meets, and no mending calls it back.
+SCENARIO(a_routine_sweep_frees_what_a_late_mending_has_left) {
+  Site site(seed);
+  const Sector region = site.region_of(*site.ours);
+  site.close(*site.ours);
+  require(site.cluster.unmount(0).has_value(), "progress", "an unmount failed");
+  site.strike(region, Harm::noise);
+  const san::SectorRange beside{site.page.value + page_sectors, page_sectors};
+  site.faults.fail_commands({medium_error, {{}, {}, {Operation::read}, beside}, 10s});
+  site.must(site.client(1).unlink(in_root("ours")));
+  site.cluster.run_for(15s);
+  site.must(site.cluster.volume(1).mend());
+  site.cluster.run_for(10min);
+  require(require_consistent(site.cluster).orphans == 0, "P5", "the file was never freed");
   site.finish();
 }
 
@@ -167,6 +377,87 @@ SCENARIO(blocks_that_only_the_copy_of_the_superblock_has_can_be_written_by_all) 
   site.cluster.array().clear_faults();
   site.await_mending();
   site.finish({});
+}
+
+Task<Status> churn(Site* site, CheckedFile* file, Dice dice, const bool* goes_on) {
+  while (*goes_on) {
+    const uint64_t offset = dice.below(24) * block_bytes;
+    CO_TRY(co_await (dice.one_in(3) ? file->zero(offset, block_bytes, ZeroMode::punch, true)
+                                    : file->write(offset, page_bytes)));
+    CO_TRY(co_await file->sync());
+    co_await site->cluster.world().sleep(100ms);
+  }
+  co_return ok();
+}
+
+// A checkpoint that gives a region back must end, or its host could not answer the call.
+SCENARIO(regions_that_change_hands_are_mended_at_once) {
+  Site site(seed);
+  Dice dice(seed);
+  bool goes_on = true;
+  site.begin(churn(&site, site.ours, Dice(seed * 2), &goes_on));
+  site.begin(churn(&site, site.theirs, Dice(seed * 2 + 1), &goes_on));
+  for (int round = 0; round < 4; ++round) {
+    std::optional<Sector> region;
+    site.tripwire.arm(
+        [&](Life&, const san::CommandView& command) {
+          return command.operation == Operation::compare_and_write &&
+                 mend::kind_at(site.geometry, {command.ranges.front().first}) ==
+                     mend::Kind::regions;
+        },
+        dice.below(12),
+        [&](Life& life, const san::CommandView& command) {
+          region = Sector{command.ranges.front().first};
+          return site.faults.hold(life, command.id, hold_in_fabric, 5ms);
+        });
+    site.wait_until([&] { return region.has_value(); }, "a region is written");
+    site.strike(*region, all_harms[dice.below(3)]);
+    const Duration began = site.cluster.world().elapsed();
+    site.must(site.cluster.volume(2).mend());
+    require(site.cluster.world().elapsed() - began < 20s, "P9", "the mending was held up");
+  }
+  goes_on = false;
+  site.finish();
+}
+
+// No heartbeat can name the new path before the page is healed.
+SCENARIO(an_unreadable_slot_is_healed_through_a_new_path) {
+  ClusterOptions options = with_menders(seed);
+  options.hosts = options.paths = 1;
+  options.kernel_paths = true;
+  Stage stage(options);
+  CheckedFile& image = stage.create(0, "image");
+  const Sector page = stage.cluster.geometry().slot_table;
+  stage.faults.remove_path(stage.cluster.machine(0), 1, 300ms, true);
+  destroy(stage.referee, {page.value, page_sectors}, all_harms[0]);
+  stage.cluster.run_for(1min);
+  require(is_mended(stage.cluster, page), "progress", "sector {} was not mended", page);
+  stage.populate(image, 0, 1);
+  stage.finish();
+}
+
+// A lease with no holder cannot be rebuilt with its tickets, so it must be left as it was.
+SCENARIO(leases_that_are_unreadable_for_less_than_a_grace_are_kept) {
+  Site site(seed);
+  CheckedFile& idle = site.open(0, "spare0");
+  const Sector lease = site.geometry.lease(idle.id().index);
+  site.close(idle);
+  site.cluster.run_for(3s);
+  SectorBytes before, after;
+  site.cluster.array().peek(lease, before);
+  site.cluster.note_damage(mend::page_of(lease));
+  site.faults.fail_commands(
+      {medium_error,
+       {"", {}, {Operation::read}, {{mend::page_of(lease).value, page_sectors}}},
+       site.cluster.options().format.deadlines().grace * 9 / 10});
+  site.begin([](Volume* volume) -> Task<Status> {
+    CO_TRY(co_await volume->mend());
+    co_return ok();
+  }(&site.cluster.volume(1)));
+  site.cluster.run_for(3 * site.cluster.options().format.deadlines().grace);
+  site.cluster.array().peek(lease, after);
+  require(before == after, "progress", "a lease that came back was written over");
+  site.finish();
 }
 
 // Every kind of page is unreadable or misread for a while, by one host or by all.

@@ -113,15 +113,20 @@ SCENARIO(the_ends_of_a_large_write_are_not_torn) {
   story.finish({});
 }
 
-// One read, and then all eight comparisons.
-SCENARIO(a_misaligned_page_takes_two_round_trips) {
-  constexpr Duration round_trip = 1ms;
-  constexpr int writes = 20;
+constexpr Duration round_trip = 1ms;
+
+ClusterOptions with_a_steady_array(uint64_t seed) {
   ClusterOptions options = small_cluster(seed, 2);
   options.array.volatile_cache = false;
   options.array.service_delay = {round_trip / 2, round_trip / 2};
   options.array.fabric_delay = options.array.reply_delay = {round_trip / 4, round_trip / 4};
-  Story story(options);
+  return options;
+}
+
+// One read, and then all eight comparisons.
+SCENARIO(a_misaligned_page_takes_two_round_trips) {
+  constexpr int writes = 20;
+  Story story(with_a_steady_array(seed));
   const Duration began = story.cluster.world().elapsed();
   for (int write = 0; write < writes; ++write)
     story.must(story.image.write(63 * sector_bytes, page_bytes));
@@ -129,6 +134,95 @@ SCENARIO(a_misaligned_page_takes_two_round_trips) {
   require(each < round_trip * 5 / 2, "progress", "a write took {}", format_duration(each));
   story.read_back();
   story.finish({});
+}
+
+// A log, a text file, a partition at sector 63, and tar. Each runs over old data, and over zeros.
+SCENARIO(a_series_of_small_writes_takes_one_round_trip_each) {
+  constexpr int writes = 60;
+  const std::pair<uint64_t, uint64_t> series[] = {
+      {0, sector_bytes}, {0, 700}, {63 * sector_bytes, page_bytes}, {0, 10 * KiB}};
+  for (const auto& [start, length] : series) {
+    Story story(with_a_steady_array(seed));
+    story.must(story.image.write(0, MiB));
+    story.must(story.image.write(2 * MiB - page_bytes, page_bytes));
+    for (const uint64_t first : {start, MiB + start}) {
+      const Duration began = story.cluster.world().elapsed();
+      for (int write = 0; write < writes; ++write)
+        story.must(story.image.write(first + write * length, length));
+      const Duration each = (story.cluster.world().elapsed() - began) / writes;
+      require(each < round_trip * 11 / 10, "progress", "a write of {} from {} took {}", length,
+              first, format_duration(each));
+    }
+    story.must(story.image.verify());
+    story.finish({});
+  }
+}
+
+// As savevm does: qcow2 pads each piece to the end of its cluster, and the next goes over that.
+// With no cache QEMU widens both to whole sectors. The second round trip records the size.
+SCENARIO(appends_over_their_own_padding_take_two_round_trips_each) {
+  constexpr uint64_t piece = 128 * KiB + 266, qcow2_cluster = 64 * KiB, pieces = 60;
+  for (const uint64_t unit : {uint64_t(1), sector_bytes}) {
+    Story story(with_a_steady_array(seed));
+    auto write = [&](uint64_t begin, uint64_t end) {
+      begin = round_down(begin, unit);
+      story.must(story.image.write(begin, round_up(end, unit) - begin));
+    };
+    const Duration began = story.cluster.world().elapsed();
+    for (uint64_t end = MiB + piece; end <= MiB + pieces * piece; end += piece) {
+      write(end - piece, end);
+      write(end, round_up(end, qcow2_cluster));
+    }
+    const Duration each = (story.cluster.world().elapsed() - began) / int64_t(2 * pieces);
+    require(each < round_trip * 22 / 10, "progress", "an append took {}", format_duration(each));
+    story.must(story.image.verify());
+    story.finish({});
+  }
+}
+
+SCENARIO(a_wrong_guess_brings_back_no_old_bytes) {
+  Story story(with_workers(seed));
+  story.must(story.image.set_access(Access::exclusive));
+  constexpr ThreadId worker{1};
+  story.wait_until([&] { return story.life(0).volume().can_use(worker); }, "it has a session");
+  story.image.use_thread(worker);
+  for (uint64_t offset = 0; offset < 2 * page_bytes; offset += 300) {
+    story.must(story.image.write(offset, 300));
+    story.must(story.image.read(0, 3 * page_bytes));
+    story.cluster.run_for(1s);
+    story.must(story.image.read(0, KiB));  // which brings a Shortcut
+    story.must(story.image.write(0, 3 * page_bytes));
+  }
+  story.finish({});
+}
+
+SCENARIO(small_writes_leave_heartbeats_room_at_the_arrays_one_lock) {
+  constexpr size_t hosts = 6;
+  constexpr uint64_t writes = 64;
+  ClusterOptions options = small_cluster(seed, hosts);
+  options.array.compare_lock_time = 1ms;
+  fit_array(options, 32);
+  Stage stage(options);
+  std::vector<CheckedFile*> images;
+  for (size_t host = 0; host < hosts; ++host) {
+    images.push_back(&stage.create(host, fmt::format("image{}", host)));
+    for (uint64_t block = 0; block < 4; ++block) stage.must(images.back()->write(block * MiB, MiB));
+  }
+  for (int burst = 0; burst < 10; ++burst) {
+    std::vector<const std::optional<Status>*> outcomes;
+    for (uint64_t write = 0; write < hosts * writes; ++write)
+      outcomes.push_back(
+          &stage.begin(images[write % hosts]->write(write / hosts * page_bytes, 2 * KiB)));
+    // All at once, they would be 1.5 s of work in front of a heartbeat.
+    while (!std::ranges::all_of(outcomes, &std::optional<Status>::has_value)) {
+      stage.cluster.run_for(20ms);
+      for (size_t host = 0; host < hosts; ++host) {
+        const Duration silence = stage.cluster.world().elapsed() - stage.life(host).fate.last_beat;
+        require(silence < 1300ms, "P8", "no heartbeat for {}", format_duration(silence));
+      }
+    }
+  }
+  stage.finish({});
 }
 
 SCENARIO(no_resend_undoes_a_small_write) {

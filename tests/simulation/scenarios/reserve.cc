@@ -92,6 +92,22 @@ SCENARIO(one_host_fills_the_reserve_and_then_rests) {
   stage.finish();
 }
 
+// As 37 GiB would lie on 200 TiB.
+SCENARIO(a_thin_reserve_is_found_where_zeroing_is_slow) {
+  constexpr uint64_t blocks = 10 * region_blocks;
+  Stage stage(with_reserve(seed, 1, 200'000, 37));
+  mount_in_order(stage);
+  CheckedFile& image = stage.create(0, "image");
+  wait_until_filled(stage, 0);
+  const uint64_t before = counters(stage, 0).blocks_zeroed;
+  for (uint64_t block = 0; block < blocks; ++block)
+    stage.must(image.write(block * block_bytes, page_bytes));
+  const uint64_t zeroed = counters(stage, 0).blocks_zeroed - before;
+  require(zeroed <= blocks / 5, "progress", "it passed the reserve by, and zeroed {} blocks",
+          zeroed);
+  stage.finish({});
+}
+
 // As many regions as 200 TiB has, and as small a part of them in the reserve.
 SCENARIO(forty_hosts_find_the_reserve_in_a_few_reads) {
   constexpr size_t hosts = 40;

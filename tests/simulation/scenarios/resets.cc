@@ -8,6 +8,14 @@ namespace {
 
 using enum san::Effect;
 
+uint64_t count_resets(SimulatedCluster& cluster) {
+  uint64_t count = 0;
+  for (const auto& [host, counters] : cluster.array().counters()) {
+    count += counters[size_t(san::Operation::management)].commands;
+  }
+  return count;
+}
+
 // Every host but the first keeps writes in flight on both of its paths.
 class BusyCluster : public Stage {
  public:
@@ -28,13 +36,7 @@ class BusyCluster : public Stage {
     calm_writes_ = writes_in(2s);
   }
 
-  uint64_t resets() {
-    uint64_t count = 0;
-    for (const auto& [host, counters] : cluster.array().counters()) {
-      count += counters[size_t(san::Operation::management)].commands;
-    }
-    return count;
-  }
+  uint64_t resets() { return count_resets(cluster); }
 
   uint64_t writes_in(Duration span) {
     const uint64_t before = writes_;
@@ -284,6 +286,28 @@ SCENARIO(a_path_that_fails_just_after_a_reset_is_given_up_in_the_end) {
   stage.referee.note_all_stalled(40s);
   stage.faults.hinder(stage.life(1), {cut_off, {.portal = 2}, 1h});
   stage.require_quiet(1, 40s);
+}
+
+// Three hosts need a reset each, and every reset waits for the one abort that takes 20 s.
+SCENARIO(a_slow_reset_leads_to_no_other) {
+  ClusterOptions options = small_cluster(seed, 7);
+  options.qualified = false;
+  options.format.grace = default_grace;
+  options.format.stale_window = default_stale_window;
+  Stage stage(options);
+  Life& slow = stage.life(0);
+  stage.faults.hinder(slow, {.effect = slow_abort, .duration = 3s, .delay = 20s});
+  stage.faults.stall(slow, hold_inside, 3s);
+  stage.cluster.run_for(2s);
+  stage.faults.meddle(san::Management::clear_task_set);
+  stage.cluster.run_for(2s);
+  for (const size_t host : {1, 2, 3}) {
+    stage.faults.crash(stage.life(host));
+    stage.begin(stage.cluster.volume(host + 3).evict(fmt::format("h{}", host)));
+  }
+  for (const size_t host : {1, 2, 3}) stage.wait_for_recovery(stage.life(host));
+  require(count_resets(stage.cluster) == 1, "P9", "{} resets", count_resets(stage.cluster));
+  stage.finish();
 }
 
 // Any host may drain the victim of a recoverer that is being fenced. h3 is overtaken at that.

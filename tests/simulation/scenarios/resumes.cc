@@ -389,6 +389,31 @@ SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
   story.end();
 }
 
+SCENARIO(a_guest_resumes_until_the_event_of_its_takeover_is_overwritten) {
+  for (uint32_t later_lives : {events_per_slot - 1, events_per_slot}) {
+    ClusterOptions options = small_cluster(seed, 3);
+    options.format.max_hosts = 2;  // or a joiner would take another slot
+    options.mount_all = false;
+    Story story(options);
+    story.mount(0);
+    story.mount(1);
+    Guest& guest = story.start_guest("image");
+    story.cut_off();
+    story.await_takeover();
+    for (uint32_t life = 0; life < later_lives; ++life) {
+      story.mount(2);
+      require(story.cluster.unmount(2).has_value(), "progress", "an unmount failed");
+    }
+    story.rejoin();
+    if (later_lives < events_per_slot) {
+      story.require_resumed(guest);
+    } else {
+      story.require_refused(guest, "may have gone back");
+    }
+    story.end();
+  }
+}
+
 // Only its slot could show that this LUN is no older copy. The doubt outlasts the life that had it.
 SCENARIO(no_guest_is_resumed_once_the_lun_may_have_gone_back) {
   for (bool is_taken_over_again : {false, true}) {

@@ -62,6 +62,21 @@ class GroupStage : public Stage {
   CheckedSnapshots snapshots{referee};
 };
 
+// The array refuses the snapshot, and then the checkpoint that the release begins with.
+SCENARIO(a_failed_snapshot_does_not_keep_an_idle_image) {
+  Stage stage(small_cluster(seed, 2));
+  CheckedSnapshots snapshots(stage.referee);
+  CheckedFile& made = stage.create(0, "image");
+  stage.close(made);
+  stage.faults.fail_commands({san::Effect::medium_error, {"h0", {}, {san::Operation::write}}, 2s});
+  const Status taken = stage.cluster.run(
+      snapshots.take_group(stage.life(0), {root_directory}, {made.id()}, "refused", {}));
+  require(!taken, "progress", "the snapshot was not refused");
+  stage.cluster.run_for(3s);
+  stage.must(stage.open(1, "image").set_access(Access::exclusive), "P5");
+  stage.finish();
+}
+
 SCENARIO(commands_from_many_hosts_reach_the_holder_in_turn) {
   GroupStage stage(seed);
   const Duration began = stage.cluster.world().elapsed();

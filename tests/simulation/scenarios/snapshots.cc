@@ -7,7 +7,7 @@
 namespace atsfs::sim {
 namespace {
 
-SCENARIO(a_first_write_over_a_snapshot_takes_two_round_trips) {
+SCENARIO(a_first_write_over_a_snapshot_takes_one_round_trip) {
   constexpr Duration round_trip = 10ms;
   ClusterOptions options = with_workers(seed);
   options.array.service_delay = {round_trip, round_trip};
@@ -24,8 +24,8 @@ SCENARIO(a_first_write_over_a_snapshot_takes_two_round_trips) {
       require(took / round_trip == round_trips, "progress", "a write at {} took {}", offset,
               format_duration(took));
     };
-    expect(2, 0);           // it opens a version
-    expect(2, page_bytes);  // which lacks this page
+    expect(1, 0);           // it opens a version
+    expect(1, page_bytes);  // which lacks this page
     expect(1, 0);
     expect(1, (2 + thread.value) * block_bytes);  // a hole
   }
@@ -204,6 +204,42 @@ SCENARIO(a_snapshot_that_failed_but_landed_is_whole) {
   require(!stage.cluster.run(stage.take("doubtful")), "progress", "it did not fail");
   stage.populate(stage.image, 0, 1);
   require(stage.verify(1, stage.crash_and_move_to(1), "doubtful"), "progress", "it did not land");
+  stage.finish({});
+}
+
+// Only the root says that the versions on both sides of that cut are to be merged.
+SCENARIO(a_death_just_after_a_failed_snapshot_costs_no_space) {
+  SnapshotStage stage(small_cluster(seed, 2));
+  stage.must(stage.take("s"));
+  stage.referee.note_failing_commands();
+  stage.hold_next_data_write(20ms);
+  stage.begin(stage.image.write(0, page_bytes));
+  stage.cluster.run_for(5ms);
+  stage.tripwire.arm(
+      [](Life&, const auto& command) { return writes_a(SnapshotTable::magic, command); }, 0,
+      [](Life&, const san::CommandView&) { return refusal; });
+  const auto& taken = stage.begin(stage.take("t"));
+  stage.cluster.run_for(5ms);
+  stage.must(stage.image.write(page_bytes, page_bytes));
+  stage.wait_until([&] { return taken.has_value(); }, "the snapshot has ended");
+  require(!*taken, "progress", "it did not fail");
+  stage.crash_and_move_to(1);
+  stage.finish({});
+}
+
+// The first attempt could not write the root that names the table.
+SCENARIO(a_death_in_the_second_attempt_at_a_first_snapshot_costs_no_space) {
+  SnapshotStage stage(small_cluster(seed, 2));
+  stage.referee.note_failing_commands();
+  stage.tripwire.arm([](Life&, const auto& command) { return writes_a(RootPage::magic, command); },
+                     0, [](Life&, const san::CommandView&) { return refusal; });
+  require(!stage.cluster.run(stage.take("s")), "progress", "it did not fail");
+  stage.hold_next_data_write(1h);
+  stage.begin(stage.image.write(0, page_bytes));
+  stage.begin(stage.take("t"));
+  stage.cluster.run_for(20ms);
+  stage.must(stage.image.write(page_bytes, page_bytes));
+  stage.must(stage.crash_and_move_to(1).write(0, page_bytes));
   stage.finish({});
 }
 

@@ -123,6 +123,25 @@ SCENARIO(any_one_command_of_a_takeover_may_be_stuck) {
   }
 }
 
+// It is the first command of the new session, or a later one by which that is brought up.
+SCENARIO(a_command_that_brings_the_only_path_up_may_be_stuck) {
+  Stage stage(Outage::options_for(seed, 2, 1));
+  Life& host = stage.life(0);
+  for (const san::Operation stuck : {other, reserve_in, read}) {
+    stage.tripwire.arm(
+        [&host, stuck, has_begun = false](Life& life, const san::CommandView& command) mutable {
+          has_begun |= &life == &host && command.operation == other;
+          return &life == &host && has_begun && command.operation == stuck;
+        },
+        0, [](Life&, const san::CommandView&) { return san::Treatment{hold_in_fabric}; });
+    stage.faults.drop_connections(host, 1);
+    stage.cluster.run_for(20s);
+    require(!stage.tripwire.is_armed(), "progress", "no path was brought up again");
+    require(host.is_serving(), "P8", "one stuck command has cost a host");
+  }
+  stage.finish({});
+}
+
 SCENARIO(the_only_survivor_gets_past_a_stuck_write) {
   Outage outage(seed, 2);
   outage.on_first_step([&](Life& recoverer) {

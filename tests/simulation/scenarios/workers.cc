@@ -123,6 +123,68 @@ SCENARIO(no_worker_writes_by_itself_without_fua) {
   story.finish();
 }
 
+ClusterOptions without_fua(uint64_t seed) {
+  ClusterOptions options = with_workers(seed);
+  options.array.force_unit_access = false;
+  return options;
+}
+
+SCENARIO(a_worker_without_fua_flushes_a_cache_that_it_knows_nothing_of) {
+  Story story(without_fua(seed));
+  story.move_to(worker, story.image);
+  story.switch_the_cache_on();
+  story.must(story.image.write(0, page_bytes));
+  story.faults.power_cut(lose_everything);
+  story.must(story.image.read(0, KiB));
+  story.finish();
+}
+
+SCENARIO(a_workers_flush_behind_a_failed_one_covers_nothing) {
+  Story story(without_fua(seed));
+  story.move_to(worker, story.image);
+  story.switch_the_cache_on();
+  const san::Scope flushes{.portal = story.host.portal_of(worker),
+                           .operations = {Operation::flush}};
+  story.tripwire.arm(
+      [&](Life&, const san::CommandView& command) {
+        return command.operation == Operation::flush && command.nexus.portal == flushes.portal;
+      },
+      0,
+      [&](Life&, const san::CommandView& command) {
+        return story.faults.hold(story.host, command.id, hold_inside, 50ms);
+      });
+  const auto& first = story.begin(story.image.write(0, page_bytes));
+  story.wait_until([&] { return !story.tripwire.is_armed(); }, "the worker has sent its flush");
+  story.cluster.array().drop_cache();
+  story.faults.fail_commands({medium_error, flushes, {}, 1});
+  story.must(story.image.write(page_bytes, page_bytes));
+  story.wait_for(first);
+  story.must(story.image.read(0, 2 * page_bytes));
+  story.finish();
+}
+
+SCENARIO(writes_that_come_back_together_share_a_flush) {
+  constexpr uint64_t writes = 8;
+  Story story(without_fua(seed));
+  story.move_to(worker, story.image);
+  uint64_t flushes = 0;
+  story.cluster.intercept = [&](Life& sender, const san::CommandView& command) {
+    flushes += &sender == &story.host && command.operation == Operation::flush &&
+               command.nexus.portal == story.host.portal_of(worker);
+    return san::Treatment{};
+  };
+  story.faults.hinder(story.host, {hold_reply, {.operations = {Operation::write}}, 200ms});
+  std::vector<const std::optional<Status>*> outcomes;
+  for (uint64_t page = 0; page < writes; ++page)
+    outcomes.push_back(&story.begin(story.image.write((1 + page) * page_bytes, page_bytes)));
+  story.cluster.run_for(150ms);
+  story.faults.pause_worker(story.host, worker, 100ms);
+  for (const auto* outcome : outcomes) story.wait_for(*outcome);
+  require(flushes > 0 && flushes < writes, "progress", "{} writes had {} flushes", writes, flushes);
+  story.cluster.intercept = nullptr;
+  story.finish();
+}
+
 SCENARIO(a_workers_write_that_straddles_a_new_cache_is_kept) {
   Story story(with_workers(seed));
   story.move_to(worker, story.image);
@@ -167,6 +229,7 @@ SCENARIO(a_worker_reads_what_was_written_before_a_power_cut) {
   story.faults.power_cut(lose_everything);
   story.begin(story.image.read(0, KiB));  // which finds the session gone
   story.cluster.run_for(100ms);
+  story.wait_until([&] { return story.host.device().paths()[0].sessions == 2; }, "it is back");
   story.wait_for_session(worker);
   story.must(story.image.read(0, KiB));
   story.finish();
@@ -185,6 +248,7 @@ SCENARIO(a_workers_new_session_reads_nothing_that_was_lost) {
   story.cluster.run_for(10ms);
   story.faults.power_cut(lose_everything);
   story.cluster.array().clear(refusal);
+  story.wait_until([&] { return story.host.device().paths()[0].sessions == 2; }, "it is back");
   story.wait_for_session(worker);
   story.must(story.image.read(0, KiB));
   story.finish();
@@ -297,6 +361,7 @@ SCENARIO(a_worker_of_a_lost_host_answers_nothing_from_memory) {
 SCENARIO(a_worker_of_an_evicted_host_whose_clock_stands_still_answers_nothing_from_memory) {
   Story story(with_workers(seed));
   story.move_to(worker, story.image);
+  story.cluster.run_for(100ms);  // so that no write vouches for the sync
   story.faults.set_clock_rate(story.host, 0.001);
   story.must(story.client(1).evict(story.host));
   story.wait_for_recovery(story.host);
@@ -305,6 +370,26 @@ SCENARIO(a_worker_of_an_evicted_host_whose_clock_stands_still_answers_nothing_fr
   story.cluster.run_for(1s);
   story.faults.set_clock_rate(story.host, 1);
   story.finish();
+}
+
+SCENARIO(a_write_vouches_for_one_sync_and_that_is_true) {
+  for (const ThreadId thread : {the_core, worker}) {
+    Story story(with_workers(seed));
+    story.move_to(worker, story.image);
+    story.image.use_thread(thread);
+    story.cluster.run_for(100ms);
+    story.must(story.image.write(hole, page_bytes));
+    story.faults.hinder(story.host, {hold_in_fabric, {}, 3 * story.window()});
+    story.cluster.run_for(10ms);
+    story.faults.set_clock_rate(story.host, 0.001);
+    story.must(story.client(1).evict(story.host));
+    story.wait_for_recovery(story.host);
+    story.faults.set_clock_rate(story.host, 1);
+    story.must(story.image.sync());
+    require(!story.cluster.run(story.image.sync()), "P3", "one write vouched for two syncs");
+    story.must(story.open(1, "image").read(hole, page_bytes));
+    story.finish();
+  }
 }
 
 SCENARIO(a_workers_write_waits_for_the_mapping) {
@@ -467,6 +552,7 @@ SCENARIO(a_restart_replaces_its_workers_keys_without_a_reset) {
   ClusterOptions options = with_workers(seed, 3);
   options.qualified = false;
   Story story(options);
+  story.cluster.run_for(3s);  // until every session is named, the workers share the first
   for (ThreadId each{1}; each.value <= 3; ++each) story.move_to(each, story.image);
   story.hold_write(hold_in_fabric, 1h, {3});
   story.faults.crash(story.host);

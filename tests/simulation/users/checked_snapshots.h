@@ -6,7 +6,7 @@
 
 #include "tests/simulation/checkers/snapshot_history.h"
 #include "tests/simulation/dice.h"
-#include "tests/simulation/users/checked_file.h"
+#include "tests/simulation/users/client.h"
 #include "tests/simulation/users/snapshot_readers.h"
 #include "volume/snapshots.h"
 
@@ -24,6 +24,10 @@ class CheckedSnapshots {
   Task<Status> remove(Life& life, CheckedFile& file, std::string name);
   // Code::not_found if the file has no such snapshot.
   Task<Status> read(Life& life, CheckedFile& file, std::string name, uint64_t offset);
+  // The snapshot's command must have succeeded. The clone's history begins with the snapshot's.
+  Task<Status> clone(Client& client, FileId file, std::string name, Place place);
+  // Any such snapshot of the file, or else a new one.
+  Task<Status> clone_some(Client& client, FileId file, Place place, Dice& dice);
   // Whether the file's table has it. That must fit the answers so far.
   Task<Result<bool>> is_listed(Life& life, FileId file, std::string name);
   // All that has been read of the group so far is of one instant.
@@ -50,6 +54,7 @@ class CheckedSnapshots {
   Status judge_command(Life& life, const std::string& what, Status status);
   // A snapshot can be read just while it would be listed.
   Task<> check_presence(Life& life, FileId file, std::string name, Interval read, bool was_found);
+  Task<Status> compare_with_its_snapshot(Life& life, FileId clone, std::map<uint64_t, Bytes> seen);
   Task<> look_at(Life& life, Spot spot, std::string name);
 
   Referee& referee_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volume/clones.h"
+
 namespace atsfs::sim {
 namespace {
 
@@ -94,6 +96,21 @@ Task<Result<SharedFile>> Client::create_unnamed() {
   if (!created) co_return fail(created.error());
   referee_.handoffs().begin(Attempt{life_.machine().name, created->attributes.id, {began, began}});
   co_return adopt(std::move(created->handle), began);
+}
+
+Task<Result<FileId>> Client::clone(FileId image, std::string snapshot, Reader taker, Place place) {
+  Assignment& assignment = begin(place, {.value = some_new_file});
+  const Asking asking = referee_.asking(life_);
+  trace("{}: clone {} of file {} ...", life_.fate.name, snapshot, image.index);
+  const CloneOrder order{image,      snapshot, place.owner,
+                         place.name, by_root,  &referee_.expect_clone(life_, image, taker)};
+  const Result<FileId> made = co_await volume().snapshots().clone(order);
+  if (made) assignment.value = made->inode_number();
+  if (conclude(assignment, place, error_of(made), "clone to")) {
+    trace("{}: that is file {}", life_.fate.name, made->index);
+    referee_.names().check_value(place, assignment.when, absent);
+  }
+  co_return made;
 }
 
 Task<Result<SharedFile>> Client::open(FileId file) {

@@ -17,6 +17,8 @@ class Client {
 
   Task<Result<SharedFile>> create(Place place);
   Task<Result<SharedFile>> create_unnamed();
+  // `taker` is the reader that the snapshot's command was.
+  Task<Result<FileId>> clone(FileId image, std::string snapshot, Reader taker, Place place);
   Task<Result<SharedFile>> open(FileId file);
   Task<Result<SharedFile>> open(Place place);
   Task<Status> link(CheckedFile& unnamed, Place place, RenameMode mode);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/events.h"
 #include "image/tickets.h"
 
 namespace atsfs::sim {
@@ -131,8 +132,15 @@ bool Guest::is_last_ending_overwritten() {
   if (present == ours.begin()) return false;
   const Incarnation last = (*std::prev(present))->volume().incarnation();
   const Geometry& geometry = referee_.cluster().geometry();
+  SectorBytes bytes;
+  referee_.cluster().array().peek(geometry.event(last), bytes);
+  const auto event = decode<EventRecord>(bytes, geometry, geometry.event(last));
+  if (event && event->record.victim.number <= last.number) return false;
+  // It is read during the mount, so a life that ended later is no excuse.
   return std::ranges::any_of(referee_.cluster().lives(), [&](Life& other) {
-    if (!other.has_mounted() || other.is_serving()) return false;
+    const Moment ending =
+        std::min(other.fate.shut_out, other.fate.is_leaving ? other.fate.ended : Moment{});
+    if (!other.has_mounted() || ending.time > life().fate.watching_since) return false;
     const Incarnation later = other.volume().incarnation();
     return later.number > last.number && geometry.event(later) == geometry.event(last);
   });

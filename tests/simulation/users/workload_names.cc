@@ -54,6 +54,25 @@ Task<Status> Workload::create_and_link(HostUsers& host) {
   co_return status;
 }
 
+Task<> Workload::clone(HostUsers& host, FileId file) {
+  const Place place = some_place();
+  const Result<Attributes> found = co_await host.client.lookup(place);
+  if (found && found->id != file && !dice_.one_in(4)) (void)co_await host.client.unlink(place);
+  if (!co_await snapshots_.clone_some(host.client, file, place, dice_)) co_return;
+  const Result<SharedFile> made = co_await host.client.open(place);
+  if (made) host.files.push_back(std::make_shared<OpenFile>(OpenFile{*made}));
+}
+
+// No history knows of it, since it changes nothing that can be read.
+Task<> Workload::flatten(HostUsers& host, FileId file) {
+  Life& life = host.client.life();
+  const Asking asking = referee_.asking(life);
+  const Status status = co_await life.volume().snapshots().flatten(file);
+  trace("{}: flatten file {} -> {}", life.fate.name, file.index,
+        status ? "ok" : status.error().message);
+  referee_.check_outcome(life, error_of(status));
+}
+
 Task<Status> Workload::unlink(HostUsers& host) { return host.client.unlink(some_place()); }
 
 Task<Status> Workload::rename(HostUsers& host) {

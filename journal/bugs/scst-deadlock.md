@@ -1,0 +1,22 @@
+# SCST can deadlock a whole LUN
+
+The defect is SCST's (aa5cc2d), and is open. Every host's I/O stops, a reset of the LUN does not end it, and the target must be restarted.
+
+**How it showed.** With atsfs 0.1, or 0.2 with no workers, it hung in 2 of 6 mounts of 48 hosts. With 0.2's workers, which changed keys five
+times a second, it hung within 7 s under eight busy hosts, three times in three. Otherwise 0.2 (029c4ce) passed `qualify` there, and restarts,
+takeovers and stalls of 90 s lost nothing.
+
+Today no key changes at rest, but hosts still read the keys, and change them as they join, leave or fail. A write of part of a 4 KiB page, or of
+a qcow2 table, is a COMPARE AND WRITE too. Its own host reads none of that page meanwhile, but another host that reads the image may. How often
+today's code meets the deadlock has not been measured.
+
+**Cause.** SCST holds new commands back while any PERSISTENT RESERVE IN or OUT runs. A READ that is held so has not yet had its check for
+atomicity. A COMPARE AND WRITE of a sector that the READ covers then waits for the READ, and the READ, once let go, waits for the COMPARE AND
+WRITE. See `scst_do_check_blocked_dev` in `scst_targ.c`. A read of atsfs's slots and a heartbeat are such a pair.
+
+**To show it without atsfs,** open three iSCSI sessions to a blank LUN. Send on the first a REGISTER AND IGNORE EXISTING KEY with APTPL, at once
+on the second a READ (16) of sectors 0 to 7, and at once on the third a COMPARE AND WRITE of sector 1. Wait for the three answers, and repeat,
+up to 1,500 times, until one does not come.
+
+**Fix.** With a held command marked as already checked, which is one line in SCST, it did not recur. `atsfs qualify` warns if the LUN's vendor is
+`SCST_FIO` or `SCST_BIO`, or the LUN is TrueNAS's `iSCSI Disk`.

@@ -1,0 +1,55 @@
+# Tells the daemon why a guest's memory fits a disk. It refuses a guest that brings memory and has
+# no such word, so whatever is not recognised here fails safely.
+package PVE::Storage::Custom::Atsfs::Tickets;
+
+use v5.36;
+
+use JSON qw(decode_json);
+
+use PVE::Storage::Custom::Atsfs::Commands qw(atsfs attribute set_attribute);
+
+# "snapshot NAME" after a rollback, or "ticket TICKET STATE_VOLUME" after a hibernation.
+my $NOTE = 'user.proxmox.ticket';
+
+# A node's name is that of its host, without the domain.
+sub admit_from_node($image, $node) {
+    my $holder = decode_json(atsfs('ls', $image, '--json'))->{files}[0]{holder} // q{};
+    atsfs('handoff', $image, '--here', '--from', $holder =~ /^\Q$node\E[.]/ ? $holder : $node);
+    return;
+}
+
+# Only for a disk that the guest has never seen, or that its own mirror is about to fill.
+sub admit_to_new_disk($image) {
+    atsfs('handoff', $image, '--here', '--unchecked');
+    return;
+}
+
+# The start after a rollback looks like a boot, and a stale note is no reason to refuse a boot.
+sub admit_without_migration($image, $hibernated_state) {
+    atsfs('handoff', $image, '--here', '--boot');
+    my ($kind, $proof, $state) = split q{ }, attribute($image, $NOTE) // q{};
+    return if !$kind || ($state // q{}) ne ($hibernated_state // q{});
+    my $option = $kind eq 'ticket' ? '--ticket' : '--snapshot';
+    my $is_good = eval { atsfs('handoff', $image, '--here', $option, $proof); 1 };
+    die $@ if !$is_good && $hibernated_state;
+    return;
+}
+
+# With no process, the guest is the one that has just ended.
+sub note_hibernation($image, $state, $process = undef) {
+    my $ticket = atsfs('ticket', $image, $process ? ('--process', $process) : '--last');
+    set_attribute($image, $NOTE, "ticket $ticket $state");
+    return;
+}
+
+sub note_rollback($image, $snapname) {
+    set_attribute($image, $NOTE, "snapshot $snapname");
+    return;
+}
+
+sub cancel($image) {
+    atsfs('handoff', $image, '--here', '--cancel');
+    return;
+}
+
+1;

@@ -1,0 +1,55 @@
+#include "daemon/clone_command.h"
+
+#include <spdlog/spdlog.h>
+
+#include "guest/cap_watch.h"
+#include "volume/clones.h"
+
+namespace atsfs {
+namespace {
+
+Result<CloneOrder> order_of(const Json& request) {
+  CloneOrder order;
+  ASSIGN(const uint64_t image, field<uint64_t>(request, "inode"));
+  ASSIGN(const uint64_t directory, field<uint64_t>(request, "directory"));
+  ASSIGN(const int64_t time, field<int64_t>(request, "time"));
+  order.image = FileId::from_inode_number(image);
+  order.directory = FileId::from_inode_number(directory);
+  order.modified = WallTime(Duration(time));
+  ASSIGN(order.snapshot, field<std::string>(request, "snapshot"));
+  ASSIGN(const auto name, field<std::vector<uint8_t>>(request, "name"));  // it need not be UTF-8
+  order.name.assign(name.begin(), name.end());
+  ASSIGN(order.ownership.mode, field<uint32_t>(request, "mode"));
+  ASSIGN(order.ownership.user, field<uint32_t>(request, "user"));
+  ASSIGN(order.ownership.group, field<uint32_t>(request, "group"));
+  return order;
+}
+
+// The time, to the nanosecond, tells this command's clone from another's of the same name.
+Task<Result<bool>> was_made_before(Volume& volume, const CloneOrder& order) {
+  const Result<Attributes> found = co_await volume.lookup(order.directory, order.name);
+  if (failed_with(found, Code::not_found)) co_return false;
+  CO_TRY(found);
+  co_return found->modified == order.modified;
+}
+
+Task<Result<Json>> clone(Host* host, Json request) {
+  CO_ASSIGN(const CloneOrder order, order_of(request));
+  const std::shared_ptr<Volume> volume = host->volume();
+  if (field<bool>(request, "is_repeated").value_or(false)) {
+    CO_ASSIGN(const bool is_done, co_await was_made_before(*volume, order));
+    if (is_done) co_await volume->finish_name_change(order.directory, order.name);
+    if (is_done) co_return Json::object();
+  }
+  CO_TRY(co_await host->cap_watch().check_room_in(order.directory, blocks_of_a_new_clone));
+  CO_ASSIGN(const FileId made, co_await volume->snapshots().clone(order));
+  spdlog::info("cloned snapshot '{}' of inode {} to inode {}", order.snapshot,
+               order.image.inode_number(), made.inode_number());
+  co_return Json::object();
+}
+
+}  // namespace
+
+void add_clone_command(Host& host) { host.add_command("clone", std::bind_front(clone, &host)); }
+
+}  // namespace atsfs

@@ -1,0 +1,46 @@
+"""Each page of the manual stays within its budget of words, counted as `wc -w` does.
+
+A budget has about 5% of room. Before you raise one, look for something that a reader does not need.
+"""
+
+import pytest
+
+from processes import ROOT
+
+BUDGETS = {
+    "CHANGELOG.md": 1160,
+    "CONTRIBUTING.md": 660,
+    "README.md": 940,
+    "SECURITY.md": 260,
+    "docs/architecture.md": 3630,
+    "docs/array-freedoms.md": 3020,
+    "docs/backups.md": 720,
+    "docs/filesystem.md": 1370,
+    "docs/format.md": 7310,
+    "docs/guests.md": 2180,
+    "docs/guide.md": 2900,
+    "docs/known-issues.md": 4450,
+    "docs/operations.md": 1010,
+    "docs/performance.md": 1500,
+    "docs/proxmox.md": 670,
+    "docs/reference.md": 3410,
+    "docs/repair.md": 1350,
+    "docs/runbook.md": 410,
+    "docs/san.md": 1850,
+    "docs/snapshots.md": 620,
+    "docs/storage.md": 3210,
+    "docs/takeover.md": 970,
+    "docs/tenants.md": 450,
+    "docs/testing.md": 1140,
+}
+
+
+def test_every_page_has_a_budget():
+    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")]
+    assert {str(page.relative_to(ROOT)) for page in pages} == BUDGETS.keys()
+
+
+@pytest.mark.parametrize("page", sorted(BUDGETS))
+def test_a_page_is_within_its_budget(page):
+    words = len((ROOT / page).read_text().split())
+    assert words <= BUDGETS[page]
