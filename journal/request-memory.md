@@ -116,3 +116,5 @@ The deepest flood needs more than half of the machine's `fs.aio-max-nr`. Beside 
 Quotas, the tables of qcow2, waits that give way and mending each added a little to a write's coroutines: about 1.4 KiB in all. The backlog still counted
 4.5 KiB, so 16,000 writes in a stall peaked at 192 MiB, where c9a541fd took 165 and the test allows 186. It now counts 6 KiB. Flattening the write path would
 win that back.
+
+No constant could be right, since a request that is under way takes far more than one that waits. [Now only about a thousand are](bugs/a-flood-outgrew-the-memory-bound.md).
