@@ -1,6 +1,8 @@
 #include "check/views/disk_size.h"
 
+#include "check/reading/maps.h"
 #include "layout/qcow2.h"
+#include "layout/sight.h"
 
 namespace atsfs::check {
 namespace {
@@ -15,12 +17,49 @@ uint64_t credible_size(const qcow2::Header& header, uint64_t file_bytes) {
   return tables * qcow2::entry_bytes <= header.l1_bytes ? size : 0;
 }
 
+// The newest version of the first page that `viewer` sees, as of the file's last checkpoint.
+Task<Result<std::optional<MapEntry>>> first_page_in(const Reader& reader, const Root& root,
+                                                    Epoch viewer) {
+  std::optional<MapEntry> found;
+  if (!root.page.entries[0].is_hole()) found = root.page.entries[0];
+  MapPage<SnapshotTable> table;
+  if (root.page.has_table && root.page.planes > 0) {
+    CO_ASSIGN(table, co_await read_snapshot_table(reader, root));
+  }
+  const Sight sight = Sight::of(table.page, viewer);
+  CO_ASSIGN(auto headers, co_await read_headers(reader, root, {}));
+  for (Epoch newest; Header & header : headers) {
+    header.page.leaf_groups[0] &= group_bit({});
+    CO_ASSIGN(const auto leaves, co_await read_leaves(reader, header, 0, {}));
+    if (leaves.empty()) continue;
+    const WideEntry& version = leaves[0].page.entries[0];
+    if (!version.mask.has(0) || !sight.has(version.epoch) || version.epoch < newest) continue;
+    newest = version.epoch;
+    found = version.entry;
+  }
+  co_return found;
+}
+
+Task<Result<Block>> block_of_first_page(const Reader& reader, const FileView& file) {
+  if (!file.has_versions && !file.origin) co_return file.first_block;
+  CloneOrigin next{file.id, last_epoch};
+  for (int depth = 0; depth <= max_clone_depth && next != CloneOrigin{}; ++depth) {
+    CO_ASSIGN(const Root root, co_await read_root(reader, next.file, true, {}));
+    CO_ASSIGN(const auto entry, co_await first_page_in(reader, root, next.epoch));
+    if (entry) co_return entry->is_live() ? entry->block() : Block{};
+    next = root.page.origin;
+  }
+  co_return Block{};
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> disk_size_of(const Reader& reader, const FileView& file) {
-  if (file.first_block == Block{} || file.path.ends_with(".raw")) co_return file.size;
+  if (file.path.ends_with(".raw")) co_return file.size;
+  CO_ASSIGN(const Block block, co_await block_of_first_page(reader, file));
+  if (block == Block{} || first_sector(block) >= reader.geometry().end()) co_return file.size;
   SectorBytes bytes;
-  CO_TRY(co_await read_sectors(reader.device(), first_sector(file.first_block), bytes));
+  CO_TRY(co_await read_sectors(reader.device(), first_sector(block), bytes));
   const std::optional<qcow2::Header> header = qcow2::Header::parse(bytes);
   co_return std::max(file.size, header ? credible_size(*header, file.size) : 0);
 }

@@ -55,8 +55,9 @@ struct FileView {
   std::optional<OriginView> origin;
   bool is_flattening = false;
   bool is_kept_for_clones = false;  // though it has been deleted; only a survey of all files tells
-  Block first_block;                // none if the file begins with a hole
-  std::string writer, successor;    // host names, or empty
+  Block first_block;                // in plane 0; none if that begins with a hole
+  bool has_versions = false;
+  std::string writer, successor;  // host names, or empty
   std::vector<std::string> readers;
   bool is_damaged = false, is_protected = false;
   // These come with the small records.
