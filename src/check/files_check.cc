@@ -17,9 +17,9 @@ void judge_page(const FileCensus::BadPage& page, const std::string& path, Findin
                  "the two copies of {} differ (sector {})", what, sector);
   } else {
     findings.add({Problem::degraded_mirror, sector, page.version},
-                 "{} has only one intact copy; the one at sector {} is rewritten at its next "
+                 "{} has only one {} copy; the one at sector {} is rewritten at its next "
                  "change, or by --repair",
-                 what, sector);
+                 what, page.mirror == Mirror::lags ? "current" : "intact", sector);
   }
 }
 
@@ -67,6 +67,7 @@ void judge_files(const Catalog& catalog, const Census& census, const Journals& j
     const std::string path = catalog.path_of(index);
     for (const FileCensus::BadPage& page : file.bad_pages) {
       if (unjudged.contains(page.map_blocks[0]) || unjudged.contains(page.map_blocks[1])) continue;
+      if (page.mirror == Mirror::lags && entry.lease && entry.lease->record.writer) continue;
       judge_page(page, path, look.findings);
     }
     if (file.block_past_the_end) {

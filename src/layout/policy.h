@@ -7,6 +7,8 @@ namespace atsfs {
 inline constexpr const char* quota_xattr = "trusted.atsfs.quota";  // bytes, in decimal
 // The root directory has this before any directory has a policy. Until then no host looks for one.
 inline constexpr const char* policies_xattr = "trusted.atsfs.policies";
+// And this before any file has a snapshot: see map/headroom.h.
+inline constexpr const char* snapshots_xattr = "trusted.atsfs.has_had_snapshots";
 // With a host's name after it, the root directory has this while that host is drained.
 inline constexpr const char* drained_xattr = "trusted.drained.";
 

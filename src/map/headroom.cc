@@ -1,13 +1,14 @@
 #include "map/headroom.h"
 
 #include "base/hooks.h"
+#include "layout/policy.h"
 #include "space/search.h"
 
 namespace atsfs {
 namespace {
 
 constexpr uint64_t percent_kept = 2;
-constexpr const char* mark = "trusted.atsfs.has_had_snapshots";
+constexpr const char* mark = snapshots_xattr;
 // Short, since a guest may be frozen, and a migration would wait too.
 constexpr Duration snapshots_wait_for_frees = 3s;
 constexpr uint64_t least_blocks_in_a_step = 256;

@@ -11,7 +11,8 @@
 
 namespace atsfs::check {
 
-enum class Mirror { intact, degraded, disagrees, lost };
+// A page `lags` if its other copy is intact and older, as between a checkpoint's two writes.
+enum class Mirror { intact, lags, degraded, disagrees, lost };
 
 template <typename Page>
 struct MapPage {

@@ -1,4 +1,7 @@
 #include "check/repair/planners.h"
+#include "layout/caps.h"
+#include "layout/lost_xattrs.h"
+#include "layout/policy.h"
 
 namespace atsfs::check {
 namespace {
@@ -68,6 +71,8 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
     return plan.put(Stage::claims, amended, wreck.geometry().lease(index), old);
   } else {
     plan.say("write a new lease for {}", file.path);
+    if (!old && file.has_content)
+      plan.say("end the protection of {}, if it had any; repeat 'atsfs protect'", file.path);
   }
   // A new generation makes a deleted file's other records count as blank.
   LeaseRecord lease{.generation = file.id.generation + file.is_deleted,
@@ -111,17 +116,32 @@ Task<Status> clear_unused_roots(const Wreck& wreck, const Fates& fates, Plan& pl
 }
 
 template <typename R>
-Task<Status> clear_damaged(const Wreck& wreck, Extent table, Plan& plan) {
+Task<Status> clear_damaged(const Wreck& wreck, Extent table, Plan& plan,
+                           std::function<R(Sector)> replacement) {
   size_t cleared = 0;
   Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
     const Found<R> found = decode<R>(bytes, wreck.geometry(), address);
     if (found) return;
-    plan.put(Stage::claims, R{}, address, found);
+    plan.put(Stage::claims, replacement(address), address, found);
     ++cleared;
   };
   CO_TRY(co_await wreck.reader.scan(table, visit));
   if (cleared > 0) plan.say("clear {} of the kind '{}'; what they held is lost", cleared, R::title);
   co_return ok();
+}
+
+XattrRecord replace_xattrs(const Wreck& wreck, const Fates& fates, Plan& plan, Sector address) {
+  const Geometry& geometry = wreck.geometry();
+  const auto found =
+      fates.find({uint32_t((address - geometry.xattr_table) / xattr_sectors_per_file)});
+  if (found == fates.end() || !found->second.needs_a_name()) return {};
+  const FileFate& file = found->second;
+  const bool is_directory = !file.inode || file.inode->kind == FileKind::directory;
+  if (is_directory && address == xattr_address(geometry, file.id.index, quota_xattr))
+    plan.say("drop the quota of {}, if it had one; repeat 'atsfs quota'", file.path);
+  if (address == xattr_address(geometry, file.id.index, caps_xattr))
+    plan.say("drop the limits of {}, if it had any; repeat 'atsfs limit'", file.path);
+  return in_place_of_lost_xattrs(geometry, address);
 }
 
 Task<Status> plan_regions(const Wreck& wreck, const BlockSet& used, Plan& plan) {
@@ -185,8 +205,11 @@ Task<Status> plan_claims(const Wreck& wreck, const Fates& fates, const BlockSet&
   for (const auto& [index, file] : fates) plan_lease(wreck, file, plan);
   plan_free_files(wreck, fates, plan);
   CO_TRY(co_await clear_unused_roots(wreck, fates, plan));
-  CO_TRY(co_await clear_damaged<EventRecord>(wreck, all_events(geometry), plan));
-  CO_TRY(co_await clear_damaged<XattrRecord>(wreck, all_xattrs(geometry), plan));
+  CO_TRY(co_await clear_damaged<EventRecord>(wreck, all_events(geometry), plan,
+                                             [](Sector) { return EventRecord{}; }));
+  CO_TRY(co_await clear_damaged<XattrRecord>(
+      wreck, all_xattrs(geometry), plan,
+      [&](Sector address) { return replace_xattrs(wreck, fates, plan, address); }));
   CO_TRY(co_await plan_regions(wreck, used, plan));
   plan_slots(wreck, used.count(), plan);
   co_return ok();

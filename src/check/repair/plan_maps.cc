@@ -268,20 +268,41 @@ class MapPlanner {
     co_return ok();
   }
 
+  // Once the rest of the map has been walked. Returns whether the table is written.
+  //
+  // A lost table is replaced by an empty one. The file then shows every version, even those that a
+  // rollback had left behind, which is why it counts as having lost data.
+  Task<Result<bool>> plan_table(FileFate& file, const Root& root) {
+    if (!root.page.has_table) co_return false;
+    CO_ASSIGN(auto table, co_await read_snapshot_table(wreck_.reader, root));
+    file.has_lost_its_table = table.mirror == Mirror::lost;
+    const SnapshotTable before = table.page;
+    if (looks_for_origins) file.table = table.page;
+    if (file.table) table.page = *file.table;
+    const bool is_damaged = mend_copies(file, table);
+    if (file.is_deleted) co_return false;
+    if (file.lost_data) renew_identities(file, table);
+    if (!is_damaged && table.page == before) co_return false;
+    plan_.put(table);
+    co_return true;
+  }
+
+  // An identity stands for a snapshot's bytes, also in its backups. The new one cannot be random,
+  // since the plan is made twice and must come out the same.
+  void renew_identities(const FileFate& file, MapPage<SnapshotTable>& table) {
+    for (SnapshotRow& row : table.page.snapshots) {
+      if (row.state == SnapshotState::closing) continue;
+      const std::string seed = fmt::format("{} {}", row.identity.value, table.version);
+      row.identity = {hash_name(wreck_.geometry(), file.id, seed).value | 1};
+      plan_.say(
+          "give {}@{} a new identity, since it may now show zeros or older data; its next "
+          "backup must be a full one",
+          file.path, row.name);
+    }
+  }
+
   Task<Status> plan_planes(PlaneWalk walk, const Root& root) {
     FileFate& file = walk.file;
-    if (root.page.has_table) {
-      // A lost table is replaced by an empty one. The file then shows every version, even those
-      // that a rollback had left behind, which is why it counts as having lost data.
-      CO_ASSIGN(auto table, co_await read_snapshot_table(wreck_.reader, root));
-      file.has_lost_its_table = table.mirror == Mirror::lost;
-      if (looks_for_origins) file.table = table.page;
-      const bool is_amended = file.table && std::exchange(table.page, *file.table) != *file.table;
-      if ((mend_copies(file, table) || is_amended) && !file.is_deleted) {
-        plan_.put(table);
-        ++walk.pages_changed;
-      }
-    }
     CO_ASSIGN(auto headers, co_await read_headers(wreck_.reader, root, walk.records));
     for (Header& header : headers) {
       const bool has_lost_a_block = mend_map_blocks(file, header.page);
@@ -333,6 +354,8 @@ class MapPlanner {
     CO_TRY(co_await plan_planes({file, records, are_discards_freed, counts, leaves_changed}, root));
     // An old leaf, such as an array may bring back, is given away only by the root's count.
     file.lost_data |= counts.live < root.page.live_blocks;
+    CO_ASSIGN(const bool is_table_changed, co_await plan_table(file, root));
+    leaves_changed += is_table_changed;
     root_changed |= mend_origin(file, root);
     if (file.is_deleted) {
       if (root.version != 0) plan_.put(emptied(root, file.id, tenure, records));
