@@ -14,12 +14,31 @@ Task<Status> write(Device& device, Sector first, std::span<const uint8_t> bytes)
   co_return co_await device.write(first, {&buffer, 1}, Lane::metadata);
 }
 
+// Only a write of a whole physical sector makes it readable. What could not be read still counts as
+// damage afterwards, in case the repair is cut off.
+Task<Status> heal_page(Device& device, Sector address, const SectorBytes& desired) {
+  constexpr uint8_t no_record = 0xFE;
+  const Sector first{round_down(address.value, page_sectors)};
+  Bytes page(page_bytes);
+  CO_TRY(co_await read_sectors(device, first, page));
+  for (uint64_t index = 0; index < page_sectors; ++index) {
+    const auto sector = std::span(page).subspan(index * sector_bytes, sector_bytes);
+    if (is_unreadable(sector)) std::ranges::fill(sector, no_record);
+    if (first + index == address) std::ranges::copy(desired, sector.begin());
+  }
+  co_return co_await write(device, first, page);
+}
+
 // A plain write that is cut off may ruin the seven records that share its physical sector. So it
 // is only for a sector that cannot be read, and therefore not compared.
 Task<Status> swap(Device& device, Sector address, const SectorBytes& found,
                   const SectorBytes& desired) {
   const bool can_compare = !is_unreadable(found) && guard("repair_spares_neighbours");
-  if (!can_compare) co_return co_await write(device, address, desired);
+  if (!can_compare) {
+    const Status written = co_await write(device, address, desired);
+    if (!failed_with(written, Code::io) || !is_unreadable(found)) co_return written;
+    co_return co_await heal_page(device, address, desired);
+  }
   CO_ASSIGN(const bool won,
             co_await device.compare_and_write(address, found, desired, Lane::metadata));
   SectorBytes now = desired;
@@ -143,6 +162,11 @@ Task<Status> Mark::replace(Sector address, const Bytes& bytes) {
   }
   SectorBytes found, desired;
   CO_TRY(co_await read_sectors(reader_.device(), address, found));
+  Semaphore::Permit turn;
+  if (is_unreadable(found)) {
+    turn = co_await healing_.acquire();
+    CO_TRY(co_await read_sectors(reader_.device(), address, found));
+  }
   std::ranges::copy(bytes, desired.begin());
   co_return co_await replace_record(address, found, desired);
 }

@@ -6,6 +6,7 @@
 //   wait of a later repair outlasts it, as it does a host's.
 #pragma once
 
+#include "base/semaphore.h"
 #include "check/reading/reader.h"
 
 namespace atsfs::check {
@@ -30,6 +31,7 @@ class Mark {
   Incarnation author_;  // a random one, and no host's
   SectorBytes ours_{};
   Instant good_until_{};
+  Semaphore healing_{reader_.runtime()};  // else one sector's healing would undo its neighbour's
 };
 
 }  // namespace atsfs::check
