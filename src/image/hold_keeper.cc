@@ -40,6 +40,7 @@ Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure
   if (ends_pairs && !context_.session.has(Feature::tickets))
     holds_.amend(user, [&](GuestState& next) { next.credential = holds_.own({}, lease.tenure); });
   CO_TRY(co_await lease_holder_.amend_tickets([&](LeaseRecord& next) {
+    keep_longest(next, shown);
     stop_sharing(next, shown);
     if (!shares) next.shared = 0;
     // A second QEMU that is about to fail must not cost a running guest its target.

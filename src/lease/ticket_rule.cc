@@ -56,6 +56,13 @@ void strike(LeaseRecord& lease, Ticket ticket) {
   keep_only(lease, [=](Ticket listed, bool) { return listed != ticket; });
 }
 
+void put_first(LeaseRecord& lease, Ticket ticket, bool is_shared) {
+  strike(lease, ticket);
+  std::shift_right(lease.good.begin(), lease.good.end(), 1);
+  lease.good.front() = ticket;
+  lease.shared = uint8_t((lease.shared << 1 | is_shared) & ((1 << lease.good.size()) - 1));
+}
+
 bool has_the_same_handoffs(const Credential& pair, const LeaseRecord& lease) {
   return pair.handoffs == lease.handoffs || !guard("pair_needs_the_same_handoffs");
 }
@@ -167,10 +174,11 @@ void enter_ticket(LeaseRecord& lease, Ticket ticket, bool is_shared, Tenure writ
     carry_list_forward(lease, written_in);
     lease.good_since = written_in;
   }
-  strike(lease, ticket);
-  std::shift_right(lease.good.begin(), lease.good.end(), 1);
-  lease.good.front() = ticket;
-  lease.shared = uint8_t((lease.shared << 1 | is_shared) & ((1 << lease.good.size()) - 1));
+  put_first(lease, ticket, is_shared);
+}
+
+void keep_longest(LeaseRecord& lease, Ticket shown) {
+  if (place_of(shown, lease) < lease.good.size()) put_first(lease, shown, is_shared(shown, lease));
 }
 
 void strike_unshared_tickets(LeaseRecord& lease) {

@@ -56,6 +56,8 @@ void make_latest(LeaseRecord& lease, Ticket ticket);
 // Afterwards the list is empty, or counts whatever the present tenure writes.
 void carry_list_forward(LeaseRecord& lease, Tenure written_in);
 void enter_ticket(LeaseRecord& lease, Ticket ticket, bool is_shared, Tenure written_in);
+// It has just admitted a guest, whose start may fail and be tried again any number of times.
+void keep_longest(LeaseRecord& lease, Ticket shown);
 void strike_unshared_tickets(LeaseRecord& lease);
 void stop_sharing(LeaseRecord& lease, Ticket ticket);
 
