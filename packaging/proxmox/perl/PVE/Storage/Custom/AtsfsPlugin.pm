@@ -7,6 +7,7 @@ use parent qw(PVE::Storage::DirPlugin);
 use Cwd qw(realpath);
 use File::Basename qw(dirname);
 use File::Path qw(make_path);
+use JSON qw(decode_json);
 use List::Util qw(any);
 use POSIX qw(ceil);
 
@@ -18,8 +19,9 @@ use PVE::Storage::Custom::Atsfs::Streams ();
 use PVE::Storage::Custom::Atsfs::Tickets ();
 use PVE::Storage::Custom::Atsfs::Vm ();
 
-# No snapshot of Proxmox's own can have this name.
+# No snapshot of Proxmox's own can have these names.
 my $TEMPLATE_SNAPSHOT = '__base__';
+my $PROBING_SNAPSHOT = '__probe__';
 my $REWRITABLE = 'user.atsfs.rewritable';
 my $BYTES_PER_STAT_BLOCK = 512;
 
@@ -126,10 +128,22 @@ sub alloc_image($class, $storeid, $scfg, @rest) {
     return $volname;
 }
 
+# The snapshots must go before the image, so whatever would keep the image must be found first.
+my sub check_may_be_freed($image) {
+    open my $file, '+<', $image or die "cannot delete '$image': $!\n";
+    close $file;
+    atsfs('handoff', $image, '--here', '--boot');
+    my $listed = decode_json(atsfs('ls', $image, '--json'))->{files}[0];
+    my @readers = ($listed->{readers} // [])->@*;
+    die "cannot delete '$image': it is in use on @readers\n" if @readers;
+    return;
+}
+
 sub free_image($class, $storeid, $scfg, $volname, $is_template = undef, $format = undef) {
     my $image = $class->filesystem_path($scfg, $volname);
     if (is_image($volname) && -e $image) {
         PVE::Storage::Custom::Atsfs::Exports::end($storeid, $image);
+        check_may_be_freed($image);
         atsfs('snapshot', 'delete', '--all', $image);
     }
     my $is_immutable = 0;
@@ -191,11 +205,26 @@ sub create_base($class, $storeid, $scfg, $volname) {
     return $template;
 }
 
+# Root can write a template, as with virt-customize.
+my sub renew_template_snapshot($image) {
+    my ($base, $probe) = map { "$image\@$_" } $TEMPLATE_SNAPSHOT, $PROBING_SNAPSHOT;
+    if (-e $base) {
+        atsfs('snapshot', 'delete', $probe) if -e $probe;
+        atsfs('snapshot', 'create', $probe);
+        my $has_changed = decode_json(atsfs('diff', $base, $probe, '--json'))->@* || -s $base != -s $probe;
+        atsfs('snapshot', 'delete', $probe);
+        return if !$has_changed;
+        atsfs('snapshot', 'delete', $base);
+    }
+    atsfs('snapshot', 'create', $base);
+    return;
+}
+
 # The clone's name leaves its template out, because that may be deleted before it.
 sub clone_image($class, $scfg, $storeid, $volname, $vmid, $snapname = undef) {
     die "only a template or a snapshot can have linked clones\n" if !$snapname && !is_template($volname);
     my $origin = $class->filesystem_path($scfg, $volname, $snapname || $TEMPLATE_SNAPSHOT);
-    atsfs('snapshot', 'create', $origin) if !$snapname && !-e $origin;
+    renew_template_snapshot(scalar $class->filesystem_path($scfg, $volname)) if !$snapname;
 
     my $format = ($class->parse_volname($volname))[6];
     my $clone = "$vmid/" . $class->find_free_diskname($storeid, $scfg, $vmid, $format, 1);
@@ -239,6 +268,10 @@ sub volume_import($class, $scfg, $storeid, $stream, $volname, $format, @rest) {
 my sub prepare_start($storeid, $volname, $vmid, $image) {
     my $source = PVE::Storage::Custom::Atsfs::Vm::source_node();
     my $config = PVE::Storage::Custom::Atsfs::Vm::config($vmid, $source);
+    if (!$source && !PVE::Storage::Custom::Atsfs::Vm::writers($config)->{"$storeid:$volname"}) {
+        my $sleeper = PVE::Storage::Custom::Atsfs::Tickets::hibernated_vm($image);
+        $config = PVE::Storage::Custom::Atsfs::Vm::config($sleeper) if $sleeper;
+    }
     my $writer = PVE::Storage::Custom::Atsfs::Vm::writers($config)->{"$storeid:$volname"} // 'qemu';
     my $is_new = (delete $allocated_by_this_task{"$storeid:$volname"} // 0) == $$;
 

@@ -35,6 +35,12 @@ sub admit_without_migration($image, $hibernated_state) {
     return;
 }
 
+# A disk may be named for another VM than the one that has it.
+sub hibernated_vm($image) {
+    my ($vmid) = (attribute($image, $NOTE) // q{}) =~ /^ticket .*\bvm-(\d+)-state-/;
+    return $vmid;
+}
+
 # With no process, the guest is the one that has just ended.
 sub note_hibernation($image, $state, $process = undef) {
     my $ticket = atsfs('ticket', $image, $process ? ('--process', $process) : '--last');

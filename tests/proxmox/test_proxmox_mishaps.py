@@ -1,0 +1,63 @@
+"""Starts that fail, frees that are refused, and templates that change."""
+
+import os
+
+import pytest
+from cast import peek
+from mounted import MiB, run
+from proxmox_site import Refused, Site, Vm
+from test_loaded_state import LOADSTATE
+from test_proxmox_guests import running_vm
+
+
+@pytest.mark.parametrize("failures", [6])
+def test_a_hibernated_guest_wakes_after_wakes_that_failed(cast, failures):
+    vm, here, _ = running_vm(cast)
+    vm.hibernate()
+    for _ in range(failures):  # QEMU opens the disk, and then misses a device
+        assert vm.start(here, *LOADSTATE, "-device", "virtio-net-pci,netdev=missing").status() == "ended"
+        vm.qemu.kill()
+        vm.deactivate(here)
+    assert vm.start(here, *LOADSTATE).reads("A", MiB)
+
+
+@pytest.mark.parametrize("owner", [100, 999])
+def test_a_guest_wakes_on_a_disk_that_is_named_for_another_vm(cast, owner):
+    here, _ = Site(cast).nodes
+    vm = Vm(here, 100, here.allocate(owner))
+    assert vm.start(here).writes("A", MiB)
+    vm.hibernate()
+    assert vm.start(here, *LOADSTATE).reads("A", MiB)
+
+
+@pytest.mark.parametrize("why", ["running here", "running elsewhere", "protected"])
+def test_a_free_that_is_refused_keeps_the_snapshots(cast, why):
+    vm, here, there = running_vm(cast)
+    here.call("volume_snapshot", vm.disk, "one")
+    if why == "protected":
+        vm.stop()
+        here.site.lab.atsfs("protect", here.image(vm.disk))
+    with pytest.raises(Refused):
+        (here if why == "running here" else there).call("free_image", vm.disk)
+    assert os.path.exists(f"{here.image(vm.disk)}@one")
+
+
+@pytest.mark.parametrize("was_cloned", [False, True])
+def test_a_linked_clone_has_what_its_template_holds(cast, was_cloned):
+    here, _ = Site(cast).nodes
+    template = here.call("create_base", here.allocate(50))
+    if was_cloned:
+        here.call("clone_image", template, 100)
+    run("qemu-io", "-f", "raw", here.image(template), "-c", "write -P 65 0 1M", check=False)  # as virt-customize
+    assert peek(here.image(here.call("clone_image", template, 101))) == peek(here.image(template))
+
+
+def test_clones_of_an_unchanged_template_share_one_snapshot(cast):
+    here, _ = Site(cast).nodes
+    template = here.call("create_base", here.allocate(50))
+
+    def snapshots_after_a_clone(vmid):
+        here.call("clone_image", template, vmid)
+        return [row["identity"] for row in here.site.lab.json("snapshot", "list", here.image(template))]
+
+    assert snapshots_after_a_clone(100) == snapshots_after_a_clone(101)
