@@ -47,4 +47,5 @@ The counts are surer. A table takes a read and one comparison in place of a writ
 **Tests.** `tests/filesystem/test_qcow2_tables.py` tears a table under a real QEMU and kills the host; the old daemon fails it. `tests/simulation/scenarios/qcow2_tables.cc` counts what reaches each
 kind of table, on workers, after a move and under snapshots.
 
-Other formats with tables, such as VMDK and VHDX, are not followed.
+Other formats with tables are not followed. We traced one allocation and flush by QEMU 7.2 in each, with `cache=none` on the mount. VMDK, VHD, VDI, QED and qcow change
+their tables by 512 bytes, which go by compare-and-write already. VHDX rewrites 4 KiB, after it has flushed a copy to its own log. Only Parallels rewrites a whole page with no such copy.
