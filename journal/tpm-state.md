@@ -18,7 +18,7 @@ in the switchover, while the source's still has the file. That write got `EBUSY`
 The last needs no new rule. swtpm's open begins a hold, `--from` gives the target the source's ticket, and its first write makes the
 source let go. A source that was left can still be asked to save, and is refused while its target holds the state or once it has changed it.
 
-Nothing on swtpm's command line says that it is a target. So it brings memory if a word was left for its file, and boots otherwise.
+Nothing on swtpm's command line says that it is a target. At first it brought memory if a word was left for its file, and booted otherwise. [That lost data](bugs/a-stale-restore-overwrote-a-tpm.md), so it is now judged by its QEMU.
 Only a file that it opens to read and write counts, so libvirt's directories of state are served as before.
 
 On the mount its pages expire like any others. On an export they stay, since they are its memory and nobody else may fill that cache.

@@ -11,6 +11,7 @@
 #include "image/image.h"
 #include "image/tickets.h"
 #include "layout/bucket.h"
+#include "machine/links.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -118,6 +119,8 @@ Task<Status> refuse_if_hopeless(Request request, Opening& opening) {
   Handle& handle = *opening.handle;
   if (!opening.volume->features().has(Feature::tickets) && handle.is_held_for(Access::exclusive))
     co_return fail(Code::superseded, "until 'atsfs upgrade', a migration's target needs --from");
+  if (opening.program() == Program::tpm)
+    co_return fail(Code::superseded, "this TPM's state comes from elsewhere, and has no ticket");
   if (!handle.token().is_open_for_writing || opening.marks.had_readers) co_return ok();
   const Startup startup = co_await startup_of_caller(request);
   if (startup != Startup::loads_state) co_return ok();
@@ -131,6 +134,37 @@ bool is_outdated(const Credential& left, Handle& handle) {
   return left.kind == Credential::Kind::ticket && !is_of_the_latest_hold(left, lease) &&
          !is_good(left.ticket, lease, image.latest_possible_writer()) &&
          !image.lease_holder().holds().find_holder(left.ticket);
+}
+
+// swtpm opens its file only once its QEMU has connected. A QEMU that arrives sends it the state,
+// and that is saved at once, before any disk has been judged.
+enum class QemuOfATpm { none, has_its_disks, arrives };
+
+Task<QemuOfATpm> find_qemu_of(Request request, Process tpm) {
+  Host& host = request.filesystem.host;
+  LinkReader reader(host.loop(), tpm);
+  const auto links = co_await reader.read();
+  if (!links) co_return QemuOfATpm::arrives;
+  QemuOfATpm found = QemuOfATpm::none;
+  for (const ProcessLink& link : *links) {
+    if (link.peer == 0) continue;
+    const Process peer{link.peer, link.peers_birth};
+    const Program program =
+        co_await request.filesystem.programs.identify_a_bystander(peer.id, request.header.uid);
+    const bool may_arrive = program == Program::incoming_guest || program == Program::unknown;
+    if (may_arrive && !host.link_watch().has_arrived(peer)) co_return QemuOfATpm::arrives;
+    if (may_arrive || program == Program::guest) found = QemuOfATpm::has_its_disks;
+  }
+  co_return found;
+}
+
+Task<Credential> credential_of_a_tpm(Request request, Opening& opening, Process tpm) {
+  Host& host = request.filesystem.host;
+  const QemuOfATpm qemu = co_await find_qemu_of(request, tpm);
+  if (qemu == QemuOfATpm::none || host.link_watch().has_arrived(tpm)) co_return has_read_nothing;
+  const std::optional<Credential> left = host.vouchers().take(opening.handle->id(), tpm);
+  if (left && !is_outdated(*left, *opening.handle)) co_return *left;
+  co_return qemu == QemuOfATpm::arrives ? Credential::missing() : has_read_nothing;
 }
 
 }  // namespace
@@ -148,8 +182,8 @@ Task<Credential> first_credential(Request request, Opening& opening, Process gue
   if (path) opening.marks.path_hash = hash_name(geometry, {}, *path).value;
   if (has_another_disk_of_that_name(filesystem.files, guest, opening))
     co_return host.vouchers().take(file, guest).value_or(Credential::of({}));
-  const bool brings_memory = program == Program::tpm ? host.vouchers().take(file, guest).has_value()
-                                                     : program != Program::guest;
+  if (program == Program::tpm) co_return co_await credential_of_a_tpm(request, opening, guest);
+  const bool brings_memory = program != Program::guest;
   bool has_arrived = host.link_watch().has_arrived(guest);
   if (brings_memory) has_arrived = co_await has_settled_in(request, guest);
   if (has_arrived) co_return has_read_nothing;

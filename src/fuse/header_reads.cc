@@ -28,7 +28,7 @@ void note_answer(Filesystem& filesystem, Opening& opening) {
 }
 
 bool may_be_reopening(const Opening& opening, std::optional<uint64_t> read_offset) {
-  return opening.marks.loads_bitmaps_until != Instant{} ||
+  return opening.program() == Program::tpm || opening.marks.loads_bitmaps_until != Instant{} ||
          (read_offset && opening.marks.qcow2_parts.contain(*read_offset));
 }
 

@@ -4,6 +4,8 @@
 // again. If such a read fails, it drops the image for good, and no resume could give the guest its
 // disk back. A running guest causes none of them. Persistent bitmaps have no known place, so with
 // those all requests count, until one succeeds a while after the header's read.
+//
+// So do all of swtpm's, which maps its file and would die of a read that fails.
 #pragma once
 
 #include "fuse/request.h"

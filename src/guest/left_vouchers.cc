@@ -2,12 +2,13 @@
 
 #include <sstream>
 
+#include "machine/process.h"
 #include "volume/volume.h"
 
 namespace atsfs {
 namespace {
 
-constexpr Duration ageing_step = 5s;
+constexpr Duration ageing_step = 5s, left_together = 30s;
 
 }  // namespace
 
@@ -73,8 +74,16 @@ void LeftVouchers::age(const Volume& volume) {
   const Duration passed = is_a_new_life ? 0s : now - aged_at_;
   if (!is_a_new_life && passed >= 0s && passed < ageing_step) return;
   aged_at_ = now;
-  for (auto [key, left] : std::map(left_)) {
-    left.time_left -= std::max<Duration>(passed, 0s);
+  const std::map<Key, Left> before = left_;
+  auto belongs_to_an_arrival = [&](const Left& left) {
+    return left.credential.names_a_hold() && std::ranges::any_of(before, [&](const auto& other) {
+             const std::optional<Process>& taker = other.first.second;
+             return taker && abs(other.second.time_left - left.time_left) <= left_together &&
+                    is_alive(*taker);
+           });
+  };
+  for (auto [key, left] : before) {
+    if (!belongs_to_an_arrival(left)) left.time_left -= std::max<Duration>(passed, 0s);
     // In another history, its file's id may be that of any other.
     if (left.time_left <= 0s || left.credential.history != volume.lineage().history) {
       erase(key);

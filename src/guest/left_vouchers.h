@@ -2,6 +2,9 @@
 //
 // Each goes to one process, and lapses after ten minutes of this host's heartbeats, so a stall does
 // not use it up. Each is a saved record, and so outlasts the daemon.
+//
+// A TPM takes its own only at the switchover. So a ticket does not age while a guest is arriving
+// with one that was left at the same time.
 #pragma once
 
 #include <map>

@@ -22,6 +22,7 @@ struct ProcessLink {
   Duration least_age{};     // for how long it has been sending, if that is known
   pid_t peer = 0;           // on a Unix socket
   uint64_t peers_own = 0;   // likewise
+  uint64_t peers_birth = 0;
 };
 
 uint64_t own_link_of(Process process);

@@ -27,6 +27,10 @@ class Programs {
 
   // `thread` is one of that process's, and must not exec or end meanwhile.
   Task<Program> identify(Process process, pid_t thread, uid_t user);
+  // For a process that is not waiting for us, and so may end or exec meanwhile.
+  Task<Program> identify_a_bystander(pid_t id, uid_t asker) {
+    return look_at(id, asker, Evidence::executable);
+  }
   // By its command line alone, which is a sign and no proof: Program::incoming_guest if that has
   // -incoming or -loadstate, Program::unknown if it cannot be read, and otherwise Program::guest.
   Task<Program> as_a_guest(Process process, pid_t thread, uid_t user);
