@@ -1,5 +1,6 @@
 #include "daemon/guest_commands.h"
 
+#include <algorithm>
 #include <functional>
 
 #include "daemon/daemon.h"
@@ -138,8 +139,9 @@ Task<Result<Json>> can_migrate(Daemon* daemon, Json request) {
   co_return Json::object();
 }
 
-// A holder that has been silent for the grace is taken over, as for a guest that starts.
-Task<Result<Json>> find_writer(Image& image) {
+// A holder that has been silent for the grace is taken over, as for a guest that starts. The
+// lease has only a hash of its last holder's name, so that is looked for among `hosts`.
+Task<Result<Json>> find_writer(Image& image, Json hosts) {
   Registry& registry = image.context().registry;
   HostSession& session = image.context().session;
   CO_ASSIGN(const FileRecords before, co_await read_file(session, image.id()));
@@ -150,7 +152,15 @@ Task<Result<Json>> find_writer(Image& image) {
   const LeaseRecord& lease = records.lease;
   CO_TRY(co_await registry.refresh(lease.writer));
   const bool is_held = is_being_written(lease, registry);
-  co_return Json{{"holder", is_held ? Json(registry.peer(lease.writer.slot).record.name) : Json()},
+  Json last_holder;
+  for (const Json& host : hosts) {
+    if (host.is_string() &&
+        tag_of_host(image.context().geometry(), host.get<std::string>()) == lease.last_holder)
+      last_holder = host;
+  }
+  co_return Json{{"last_holder", last_holder},
+                 {"tenure", lease.last_held_in.value},
+                 {"holder", is_held ? Json(registry.peer(lease.writer.slot).record.name) : Json()},
                  {"beats", is_held ? registry.peer(lease.writer.slot).record.beats : 0},
                  {"is_lost", !is_held && is_unreleased(lease)}};
 }
@@ -159,9 +169,26 @@ Task<Result<Json>> need_writer(Daemon* daemon, Json request) {
   CO_ASSIGN(const FileId file, file_in(request));
   const std::shared_ptr<Volume> volume = daemon->volume();
   CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(file));
-  const Result<Json> writer = co_await find_writer(handle->image());
+  const Result<Json> writer = co_await find_writer(handle->image(), request["hosts"]);
   (void)co_await handle->close();  // it has changed no content
   co_return writer;
+}
+
+// Likewise for a host whose guest holds no file.
+Task<Result<Json>> need_host(Daemon* daemon, Json request) {
+  CO_ASSIGN(const FileId file, file_in(request));
+  CO_ASSIGN(const std::string name, field<std::string>(request, "host"));
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(file));
+  Registry& registry = handle->image().context().registry;
+  (void)co_await handle->close();  // it has changed no content
+  CO_TRY(co_await registry.refresh());
+  if (const Peer* const live = registry.find_live(name))
+    CO_TRY(co_await registry.need_and_await(live->incarnation()));
+  auto may_run = [&](const Peer& peer) {
+    return peer.record.name == name && !peer.record.is_reusable();
+  };
+  co_return Json{{"has_ended", std::ranges::none_of(registry.peers(), may_run)}};
 }
 
 Task<Result<Json>> last_ticket(Daemon* daemon, Json request) {
@@ -187,6 +214,7 @@ void add_guest_commands(Daemon& daemon) {
   daemon.add_command("ticket", std::bind_front(list_tickets, &daemon));
   daemon.add_command("last_ticket", std::bind_front(last_ticket, &daemon));
   daemon.add_command("need_writer", std::bind_front(need_writer, &daemon));
+  daemon.add_command("need_host", std::bind_front(need_host, &daemon));
   daemon.add_command("can-migrate", std::bind_front(can_migrate, &daemon));
 }
 

@@ -38,12 +38,12 @@ def can_migrate(image: str, *options: str) -> dict:
     return answer or {"volume": None, "can_migrate": False, "problem": "atsfs cannot be asked about it"}
 
 
-def ask_about_image(answer: dict, command: str) -> dict:
+def ask_about_image(answer: dict, command: str, **more: object) -> dict:
     """Asks the daemon of can_migrate()'s `answer`, with no process. The result is empty if it refuses."""
     with socket.socket(socket.AF_UNIX) as daemon:
         daemon.settimeout(PATIENCE_SECONDS)
         daemon.connect(answer["control_socket"])
-        daemon.sendall(json.dumps({"command": command, "inode": answer["inode"]}).encode() + b"\n")
+        daemon.sendall(json.dumps({"command": command, "inode": answer["inode"], **more}).encode() + b"\n")
         with daemon.makefile() as reply:
             return json.loads(reply.readline()).get("result", {})
 

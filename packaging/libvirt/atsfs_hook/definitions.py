@@ -1,6 +1,7 @@
 """Keeps each running domain's XML on its volumes, as .domains/HOST/NAME.xml, for when HOST dies.
 
 Each host writes only in its own directory, so a stale domain cannot replace the XML of the real one.
+It renames the XML to NAME.outdated from a change of the disks until the new one is written.
 The exception is recovery.py, which leaves these:
 
     HOST/NAME.starting   HOST has claimed the domain, by renaming its XML to this
@@ -14,8 +15,11 @@ from collections.abc import Iterator
 from pathlib import Path
 from xml.etree import ElementTree
 
+from .domains import written_images
+
 DIRECTORY = ".domains"
 KEPT, STARTING, FAILED, MOVED = ".xml", ".starting", ".failed", ".moved"
+OUTDATED = ".outdated"
 
 
 @contextlib.contextmanager
@@ -35,20 +39,49 @@ def directory_on(mountpoint: str) -> Iterator[str]:
         os.close(directory)
 
 
-def keep(mountpoint: str, host: str, name: str, xml: bytes) -> None:
-    with directory_on(mountpoint) as directory:
-        os.makedirs(f"{directory}/{host}", 0o700, exist_ok=True)
-        draft = f"{directory}/{host}/{name}.draft"
-        with open(draft, "wb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+def write(path: Path, xml: bytes) -> int:
+    """Replaces the file in one step, and returns its inode."""
+    draft = Path(f"{path}.draft")
+    try:
+        with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
             file.write(xml)
             file.flush()
             os.fsync(file)
-        os.rename(draft, f"{directory}/{host}/{name}.xml")
+            inode = os.fstat(file.fileno()).st_ino
+        draft.rename(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
+    return inode
+
+
+def keep(mountpoint: str, host: str, name: str, xml: bytes) -> int:
+    with directory_on(mountpoint) as directory:
+        os.makedirs(f"{directory}/{host}", 0o700, exist_ok=True)
+        inode = write(Path(directory, host, name + KEPT), xml)
+        Path(directory, host, name + OUTDATED).unlink(missing_ok=True)
+        return inode
+
+
+def is_kept(mountpoint: str, host: str, name: str, inode: int) -> bool:
+    try:
+        return os.stat(f"{mountpoint}/{DIRECTORY}/{host}/{name}{KEPT}").st_ino == inode
+    except FileNotFoundError:
+        return False
+
+
+def outdate_unless_of(mountpoint: str, host: str, name: str, images: dict[str, str]) -> None:
+    """Unlike a new XML, this needs no space."""
+    with directory_on(mountpoint) as directory, contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
+        path = Path(directory, host, name + KEPT)
+        if written_images(ElementTree.parse(path).getroot()) != images:
+            path.rename(path.with_suffix(OUTDATED))
 
 
 def drop(mountpoint: str, host: str, name: str) -> None:
-    with directory_on(mountpoint) as directory, contextlib.suppress(FileNotFoundError):
-        os.unlink(f"{directory}/{host}/{name}.xml")
+    with directory_on(mountpoint) as directory:
+        for kind in (OUTDATED, KEPT):
+            Path(directory, host, name + kind).unlink(missing_ok=True)
 
 
 def is_of(path: str | Path, uuid: str | None) -> bool:
@@ -62,7 +95,7 @@ def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None) -> N
     """For a domain that holds its image here, and so runs on no other host."""
     with directory_on(mountpoint) as directory:
         paths = [f"{directory}/{other}/{name}{kind}" for other in set(os.listdir(directory)) - {host}
-                 for kind in (KEPT, STARTING, FAILED)]
-        for path in (*paths, f"{directory}/{host}/{name}{FAILED}", f"{directory}/{host}/{name}{MOVED}"):
+                 for kind in (KEPT, STARTING, FAILED, OUTDATED)]
+        for path in (*paths, *(f"{directory}/{host}/{name}{kind}" for kind in (STARTING, FAILED, MOVED))):
             if is_of(path, uuid):
                 Path(path).unlink(missing_ok=True)

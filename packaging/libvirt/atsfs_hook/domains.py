@@ -96,6 +96,17 @@ def written_images(domain: Element) -> dict[str, str]:
     return images
 
 
+def used_images(domain: Element) -> list[str]:
+    """Also those that it only reads: backing images, CD-ROMs and firmware."""
+    paths = [*written_images(domain).values(), *map(path_of, domain.iterfind("devices/disk//source")),
+             *(export.get("image") for export in domain.iterfind(EXPORTS)), domain.findtext("os/loader")]
+    return list(dict.fromkeys(filter(None, paths)))
+
+
+def is_arriving(status: Element) -> bool:
+    return status.find("job[@async='migration in']") is not None or status.get("reason") == "starting up"
+
+
 def pidfd_number(process: int) -> int:
     pidfd = os.pidfd_open(process)
     try:

@@ -17,12 +17,19 @@ from . import definitions
 from .arrival import with_mark
 from .commands import ask_about_image, can_migrate, detach
 from .disk_lists import list_of, write_list
-from .domains import MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, read_status, running_names, written_images
+from .domains import (MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, is_arriving, read_status, running_names,
+                      written_images)
+from .evidence import Evidence, Use, this_boot
 
 LABEL = "trusted.atsfs.domain"
 TICK_SECONDS = 0.1
 # A new ticket mostly comes just after libvirt has noted some change. At other times we ask seldom.
 ALERT_SECONDS, POLL_SECONDS, RETRY_SECONDS = 1, 1, 2
+# A peer that tried to recover the domain, in a takeover too short to be noticed, has taken its XML.
+RECHECK_SECONDS = 10
+MOST_FAILED_ENDS = 1000
+
+Place = tuple[str, str]  # a mountpoint, and this host's name there
 
 
 def guests_of(answer: dict) -> list[dict]:
@@ -64,27 +71,39 @@ class Run:
     def __init__(self, name: str, process: Process) -> None:
         self.name, self.process = name, process
         self.answers: dict[str, dict] = {}  # can_migrate()'s, of each image
-        self.kept: dict[tuple[str, str], bytes] = {}  # the XML, by mountpoint and host
-        self.kept_for = b""  # the live XML from which that was made
-        self.swept: set[tuple[str, str]] = set()  # where no other host has the XML any more
+        self.images: dict[str, str] = {}  # no XML that names others is in force
+        self.ever_held: set[str] = set()
+        self.xml, self.xml_for = b"", b""  # to be kept, and the live XML from which that was made
+        self.places: set[Place] = set()  # where it may have an XML
+        self.kept: dict[Place, tuple[bytes, int]] = {}  # what was written, and its inode
+        self.swept: set[Place] = set()  # where no other host has the XML any more
+        self.recheck_at = 0.0
+        self.failed_ends = 0
         self.labelled: set[str] = set()
 
-    def update(self, domain: Element) -> None:
+    def update(self, status: Element) -> None:
+        domain = status.findall("domain")[0]
         images = written_images(domain)
         known = {image: answer for image, answer in self.answers.items() if answer["volume"] is not None}
-        if known.keys() != set(images.values()) or not self.kept_for:
+        if known.keys() != set(images.values()) or not self.xml_for:
             self.answers = {image: known.get(image) or can_migrate(image) for image in images.values()}
             write_list(self.process, self.answers.values())
-        mark, held = Mark(), set()
+        self.note_disks(images)
+        mark, held, uses = Mark(), set(), {}
         for disk, image in images.items():
             guest, answer = self.guest_on(image), self.answers[image]
             mark.add(disk, answer, guest.get("ticket"))
+            if guest.get("has_held"):
+                self.ever_held.add(image)
+            uses[disk] = Use(answer.get("host") or "", answer.get("inode"))
+            if image not in self.ever_held and not is_arriving(status):  # until then only a hold shows that it came
+                uses[disk] = uses[disk]._replace(has_held=False, ticket=guest.get("ticket"))
             if guest.get("holds"):
                 held.add((answer["mountpoint"], answer["host"]))
         if mark != Mark.of(domain):
             output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
-            self.keep_definition(domain, held)
+            self.keep_definition(domain, uses, held)
             self.label({image for image, answer in self.answers.items()
                         if (answer.get("mountpoint"), answer.get("host")) in held})
 
@@ -106,29 +125,63 @@ class Run:
             raise
         return self.process.among(guests)
 
-    def keep_definition(self, domain: Element, held: set[tuple[str, str]]) -> None:
-        places = {(answer["mountpoint"], answer["host"]) for answer in self.answers.values() if answer["volume"]}
-        self.drop_definitions(self.kept.keys() - places)
-        live = ElementTree.tostring(domain)
-        if places and (live != self.kept_for or places != self.kept.keys()):
-            xml = with_mark(output_of(virsh(domain, "dumpxml", "--migratable", "--security-info")), None)
-            for place in places:
-                if self.kept.get(place) != xml:
-                    definitions.keep(*place, self.name, xml)
-                    self.kept[place] = xml
-        self.kept_for = live
-        for place in held - self.swept:
-            definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"))
-            self.swept.add(place)
+    def present_places(self) -> set[Place]:
+        return {(answer["mountpoint"], answer["host"]) for answer in self.answers.values() if answer["volume"]}
 
-    def drop_definitions(self, places: set[tuple[str, str]]) -> None:
+    def note_disks(self, images: dict[str, str]) -> None:
+        """A volume that fails is tried again, and holds up neither the others nor the mark."""
+        places = self.places | self.present_places()
+        if (images, places) == (self.images, self.places):
+            return
+        self.images, self.places = images, places
+        self.ever_held &= set(images.values())
+        self.kept.clear()
+        self.swept.clear()
+        for place in places:
+            try:
+                definitions.outdate_unless_of(*place, self.name, images)
+            except OSError:
+                self.images = {}
+
+    def recheck(self, held: set[Place]) -> None:
+        self.swept &= held
+        is_due = time.monotonic() >= self.recheck_at
+        for place in (held if is_due else held - self.swept) & self.kept.keys():
+            if not definitions.is_kept(*place, self.name, self.kept[place][1]):
+                del self.kept[place]
+                self.swept.discard(place)
+        if is_due:
+            self.recheck_at = time.monotonic() + RECHECK_SECONDS
+
+    def keep_definition(self, domain: Element, uses: dict[str, Use], held: set[Place]) -> None:
+        self.recheck(held)
+        places, live = self.present_places(), ElementTree.tostring(domain)
+        if places and (live != self.xml_for or not self.xml):
+            xml = with_mark(output_of(virsh(domain, "dumpxml", "--migratable", "--security-info")), None)
+            if ElementTree.fromstring(xml).findtext("uuid") != domain.findtext("uuid"):
+                return  # it has ended, and virsh has taken its id for another's name
+            self.xml = xml
+        self.xml_for = live
+        try:
+            for place in places:
+                text = Evidence(this_boot(), uses).added_to(self.xml)
+                if place not in self.kept or self.kept[place][0] != text:
+                    self.kept[place] = text, definitions.keep(*place, self.name, text)
+        finally:  # on a full volume too
+            for place in held - self.swept:
+                definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"))
+                self.swept.add(place)
+        self.drop_definitions(self.places - places)
+
+    def drop_definitions(self, places: set[Place]) -> None:
         for place in places:
             definitions.drop(*place, self.name)
-            del self.kept[place]
+            self.kept.pop(place, None)
+            self.places.remove(place)
 
     def end(self) -> None:
         list_of(self.process).unlink(missing_ok=True)
-        self.drop_definitions(set(self.kept))
+        self.drop_definitions(set(self.places))
 
 
 class Follower(threading.Thread):
@@ -145,11 +198,16 @@ class Follower(threading.Thread):
         process = Process.of(status)
         if self.current and self.current.process != process:
             ended, self.current = self.current, None
-            ended.end()
+            try:
+                ended.end()
+            except OSError:  # as in a fence; an XML that stayed would pass for a lost domain's
+                ended.failed_ends += 1
+                self.current = None if process or ended.failed_ends > MOST_FAILED_ENDS else ended
+                raise
         if not self.current and process and list_of(process).exists():  # `started` has written that
             self.current = Run(self.name, process)
         if self.current and status is not None:
-            self.current.update(status.findall("domain")[0])
+            self.current.update(status)
         return status is not None
 
     def run(self) -> None:

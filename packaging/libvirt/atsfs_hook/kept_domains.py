@@ -8,8 +8,9 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from .commands import answer_of, complaint_of
-from .definitions import FAILED, KEPT, MOVED, STARTING, directory_on, is_of
+from .definitions import FAILED, KEPT, MOVED, OUTDATED, STARTING, directory_on, is_of
 from .domains import RESTART, written_images
+from .evidence import Evidence
 
 
 @dataclass
@@ -19,6 +20,13 @@ class KeptDomain:
     name: str
     kind: str  # the ending of its file
     domain: Element
+    xml: bytes
+
+    def evidence(self) -> Evidence:
+        return Evidence.of(self.xml)
+
+    def shared_disks(self) -> set[str | None]:
+        return {target.get("dev") for target in self.domain.iterfind("devices/disk[shareable]/target")}
 
     def path(self, directory: str, host: str = "", kind: str = "") -> Path:
         return Path(directory, host or self.host, self.name + (kind or self.kind))
@@ -69,7 +77,7 @@ def hosts_with_definitions(mountpoint: str) -> list[str]:
         return sorted(os.listdir(directory))
 
 
-def domains_of(mountpoint: str, host: str, kinds: tuple[str, ...] = (KEPT, STARTING, FAILED),
+def domains_of(mountpoint: str, host: str, kinds: tuple[str, ...] = (KEPT, STARTING, FAILED, OUTDATED),
                but: frozenset[str] = frozenset()) -> list[KeptDomain]:
     """In the order in which to start them. What a stale domain has kept after its restart is left out."""
     found = []
@@ -78,7 +86,7 @@ def domains_of(mountpoint: str, host: str, kinds: tuple[str, ...] = (KEPT, START
             if path.suffix not in kinds or path.stem in but:
                 continue
             with contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
-                domain = ElementTree.parse(path).getroot()
+                domain = ElementTree.fromstring(xml := path.read_bytes())
                 if path.suffix != KEPT or not is_of(path.with_suffix(MOVED), domain.findtext("uuid")):
-                    found.append(KeptDomain(mountpoint, host, path.stem, path.suffix, domain))
+                    found.append(KeptDomain(mountpoint, host, path.stem, path.suffix, domain, xml))
     return sorted(found, key=KeptDomain.priority)

@@ -3,7 +3,7 @@
 import json
 import os
 
-from .definitions import FAILED, STARTING
+from .definitions import FAILED, OUTDATED, STARTING
 from .kept_domains import KeptDomain, ask, domains_of, hosts_with_definitions, states_of_hosts
 
 
@@ -15,12 +15,16 @@ def print_table(rows: list[list[str]]) -> None:
 
 
 def state_of(kept: KeptDomain, host_state: str | None, holders: set[str | None], is_lost: bool) -> str:
-    if kept.kind == FAILED:
+    if kept.kind == FAILED and kept.host not in holders:
         return "failed"
     if kept.kind == STARTING:
         return "starting" if host_state == "live" else "lost"
     if kept.host in holders:
         return "running" if host_state == "live" else "silent"
+    if kept.kind == OUTDATED:
+        return "outdated"
+    if not any(holders) and not is_lost and any(use.ticket for use in kept.evidence().disks.values()):
+        return "paused" if host_state == "live" else "lost"  # it has arrived, and has yet to run
     return "lost" if is_lost else "stopped"
 
 

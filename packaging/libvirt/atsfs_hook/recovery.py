@@ -1,6 +1,6 @@
 """Starts a lost domain on this host, for `atsfs vm recover` and for restarter.py.
 
-- A domain is lost if its host never released an image that it wrote, and no host holds one now.
+- A domain is started only if a disk shows that it was lost, and none that it has moved on (evidence.py).
 - A host claims it by renaming its XML, on the volume of its first disk. Only one rename succeeds.
 - The renamed file says that a start is owed, so the claimant may die at any moment.
 """
@@ -13,11 +13,13 @@ import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import NamedTuple
 
 from .commands import ask_about_image, can_migrate
-from .definitions import FAILED, KEPT, MOVED, STARTING, directory_on
-from .domains import VIRSH
+from .definitions import DIRECTORY, FAILED, KEPT, MOVED, OUTDATED, STARTING, directory_on, write
+from .domains import VIRSH, running_names
+from .evidence import CHANGED, LOST, SILENT, WAITING, Evidence, Use, judge_disk, this_boot
 from .kept_domains import KeptDomain, domains_of, hosts_with_definitions, states_of_hosts
 
 PARALLEL_STARTS = 4
@@ -29,30 +31,61 @@ class Outcome(NamedTuple):
     detail: str = ""
 
 
-def images_on_volumes(kept: KeptDomain) -> list[dict]:
-    """can_migrate()'s answers. libvirt makes NVRAM anew if that was on the lost host's own disk."""
-    answers = []
+def images_on_volumes(kept: KeptDomain) -> dict[str, dict]:
+    """can_migrate()'s answers, by disk. libvirt makes NVRAM anew if that was on the lost host's own disk."""
+    answers = {}
     for disk, image in kept.images().items():
         answer = can_migrate(image)
         if answer["volume"] is None and disk != "nvram":
             raise OSError(f"{image}: {answer['problem']}")
-        answers += [answer] * bool(answer["volume"])
+        if answer["volume"]:
+            answers[disk] = answer
     if not answers:
         raise OSError("none of its disks is on a volume that this host has mounted")
     return answers
 
 
-def find_obstacle(kept: KeptDomain, answers: list[dict]) -> Outcome | None:
-    """Asking has a holder taken over, once it has been silent for the grace."""
-    writers = [ask_about_image(answer, "need_writer") for answer in answers]
-    if not all(writers):
-        return Outcome("failed", "the daemon cannot say who holds its disks; see 'atsfs status'")
-    for writer in writers:
-        if writer["holder"]:
-            return Outcome("held", f"{writer['holder']} holds its disk")
-    if kept.kind == KEPT and not any(writer["is_lost"] for writer in writers):
-        return Outcome("stopped", "its disks were released in order")
-    return None
+def lease_of(answer: dict, hosts: set[str]) -> dict:
+    """Its "last_holder" is one of `hosts`, or None. Asking has a holder taken over after the grace."""
+    lease = ask_about_image(answer, "need_writer", hosts=list(hosts))
+    if not lease:
+        raise OSError("the daemon cannot say who holds its disks; see 'atsfs status'")
+    if "tenure" not in lease:
+        raise OSError(f"the daemon of {answer['mountpoint']} is older than this program; restart it")
+    return {**lease, "inode": answer["inode"], "ticket": ask_about_image(answer, "last_ticket").get("ticket")}
+
+
+def has_died(kept: KeptDomain, answer: dict) -> bool:
+    """For a domain that holds no disk. Asking has its host taken over after the grace."""
+    if kept.kind != KEPT:
+        return True
+    if kept.host == answer["host"]:
+        return kept.evidence().boot != this_boot()
+    return ask_about_image(answer, "need_host", host=kept.host).get("has_ended", False)
+
+
+def judge(kept: KeptDomain, answers: dict[str, dict]) -> Outcome | dict[str, Use]:
+    """The obstacle, or else the evidence by which its claim can be judged again."""
+    known, verdicts, uses = kept.evidence().disks, {}, {}
+    for disk, answer in answers.items():
+        use, is_shared = known.get(disk, Use()), disk in kept.shared_disks()
+        hosts = {kept.host, use.host or kept.host}
+        lease = lease_of(answer, hosts)
+        if lease["holder"] and not (is_shared and lease["holder"] == answer["host"]):
+            return Outcome("held", f"{lease['holder']} holds its disk")
+        verdicts[disk] = judge_disk(use, lease, hosts, is_shared)
+        uses[disk] = use if verdicts[disk] == SILENT else Use(answer["host"], answer["inode"], tenure=lease["tenure"])
+    said = set(verdicts.values())
+    if kept.kind == OUTDATED or (CHANGED in said and said & {LOST, WAITING}):
+        changed = [kept.images()[disk] for disk in verdicts if verdicts[disk] == CHANGED]
+        reason = f"{changed[0]} was released, written or replaced" if changed else "its disks were changed"
+        return Outcome("failed", f"{reason} after its XML was kept, so a boot could ruin a disk. Correct the disks in "
+                                 f"a copy of {kept.path(f'{kept.mountpoint}/{DIRECTORY}')}, and 'virsh create' that")
+    if not said & {LOST, WAITING}:
+        return Outcome("stopped", "its disks were released in order, or have been used elsewhere since")
+    if LOST not in said and not has_died(kept, next(iter(answers.values()))):
+        return Outcome("held", f"{kept.host} is alive, and may still have it; if not, recover it there")
+    return uses
 
 
 def complaint_of_virsh(command: str, xml: bytes) -> str:
@@ -60,31 +93,61 @@ def complaint_of_virsh(command: str, xml: bytes) -> str:
     return " ".join(done.stderr.decode(errors="replace").split()) or "virsh failed" if done.returncode else ""
 
 
-def claim_and_start(kept: KeptDomain, this_host: str) -> Outcome:
+def create(kept: KeptDomain) -> str:
+    """Returns the complaint. A pool does not know the images that other hosts have made."""
+    for pool in {source.attrib["pool"] for source in kept.domain.iterfind("devices/disk//source[@pool]")}:
+        subprocess.run([*VIRSH, "pool-refresh", "--pool", pool], capture_output=True)
+    return complaint_of_virsh("create", kept.xml)
+
+
+def after_a_failure(uses: dict[str, Use], answers: dict[str, dict]) -> Evidence:
+    """A QEMU that fails to start may have held the disks, and that outdates nothing."""
+    disks = {}
+    for disk, use in uses.items():
+        lease = lease_of(answers[disk], {answers[disk]["host"]})
+        disks[disk] = use._replace(host="", tenure=lease["tenure"] if lease["last_holder"] else use.tenure)
+    return Evidence("", disks)
+
+
+def start_claimed(kept: KeptDomain, claim: Path, moved: Path, uses: dict[str, Use], answers: dict[str, dict]) -> str:
+    """Returns the complaint."""
+    try:
+        write(claim, Evidence(this_boot(), uses).added_to(kept.xml))
+        write(moved, kept.xml)
+        claim.with_suffix(MOVED).unlink(missing_ok=True)
+        if (complaint := create(kept)) and claim.exists():
+            write(claim, after_a_failure(uses, answers).added_to(kept.xml))
+    except OSError as error:
+        return str(error)
+    return complaint
+
+
+def claim_and_start(kept: KeptDomain, this_host: str, answers: dict[str, dict]) -> Outcome:
     with open(f"/run/libvirt/atsfs-start-{kept.name}.lock", "w") as lock, directory_on(kept.mountpoint) as directory:
         fcntl.flock(lock, fcntl.LOCK_EX)  # a rename within this host's directory would exclude nobody
-        claim, moved = kept.path(directory, this_host, STARTING), kept.path(directory, kind=MOVED)
+        if isinstance(uses := judge(kept, answers), Outcome):
+            return uses
+        if kept.name in running_names():
+            return Outcome("held", "a domain of that name is running here")
+        source, claim = kept.path(directory), kept.path(directory, this_host, STARTING)
+        moved = kept.path(directory, kind=MOVED)
         claim.parent.mkdir(0o700, exist_ok=True)
         try:
-            kept.path(directory).rename(claim)
+            source.rename(claim)
         except OSError:
-            if kept.path(directory).exists():
+            if source.exists():
                 raise
             return Outcome("claimed", "another host is starting it")
-        xml = claim.read_bytes()
-        with open(moved, "wb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-            file.write(xml)
-            file.flush()
-            os.fsync(file)
-        kept.path(directory, this_host, MOVED).unlink(missing_ok=True)
-        complaint = complaint_of_virsh("create", xml)
-        if complaint:
+        if claim.read_bytes() != kept.xml:
+            claim.rename(source)
+            return Outcome("failed", "its XML has just been replaced; try again")
+        if complaint := start_claimed(kept, claim, moved, uses, answers):
             moved.unlink(missing_ok=True)
-        with contextlib.suppress(FileNotFoundError):  # it has been started by hand elsewhere
+        with contextlib.suppress(FileNotFoundError):  # its follower, here or elsewhere, has kept a newer one
             claim.rename(kept.path(directory, kind=FAILED) if complaint else claim.with_suffix(KEPT))
     if complaint:
         return Outcome("failed", complaint)
-    complaint = complaint_of_virsh("define", xml)
+    complaint = complaint_of_virsh("define", kept.xml)
     return Outcome("started", complaint and f"but it is not defined: {complaint}")
 
 
@@ -93,15 +156,15 @@ def recover(kept: KeptDomain) -> Outcome:
         if kept.is_on_a_copy():
             return Outcome("failed", f"none of its disks is in {kept.mountpoint}")
         answers = images_on_volumes(kept)
-        if any(answer.get("is_drained") for answer in answers):
+        if any(answer.get("is_drained") for answer in answers.values()):
             return Outcome("failed", "this host is drained")
-        home, this_host = answers[0]["mountpoint"], answers[0]["host"]
-        if home != kept.mountpoint:
+        first = next(iter(answers.values()))
+        if (home := first["mountpoint"]) != kept.mountpoint:
             copies = [copy for copy in domains_of(home, kept.host) if copy.name == kept.name]
             if not copies:
                 return Outcome("claimed", f"see 'atsfs vm list {home}'")
-            kept = copies[0]
-        return find_obstacle(kept, answers) or claim_and_start(kept, this_host)
+            kept, answers = copies[0], images_on_volumes(copies[0])
+        return claim_and_start(kept, first["host"], answers)
     except (OSError, ValueError) as error:
         return Outcome("failed", str(error))
 
@@ -119,7 +182,7 @@ def recover_host(mountpoint: str, form: str, host: str, *names: str) -> int:
     states = states_of_hosts(mountpoint)
     if host not in {*states, *hosts_with_definitions(mountpoint)}:
         raise OSError(f"the volume knows no host {host!r}; 'atsfs hosts' lists them")
-    kinds = (KEPT, FAILED) if states.get(host) == "live" else (KEPT, FAILED, STARTING)
+    kinds = (KEPT, OUTDATED, FAILED) + (() if states.get(host) == "live" else (STARTING,))
     domains = [kept for kept in domains_of(mountpoint, host, kinds) if not names or kept.name in names]
     for name in set(names) - {kept.name for kept in domains}:
         raise OSError(f"{host} has kept no domain {name!r}; 'atsfs vm list' lists them")

@@ -67,7 +67,8 @@ class Restarter:
                 continue
             uuid = kept.domain.findtext("uuid", "")
             if kept.asks_for_a_restart():
-                subprocess.run([*VIRSH, "undefine", "--keep-nvram", uuid], capture_output=True)
+                subprocess.run([*VIRSH, "undefine", "--keep-nvram", "--managed-save", "--snapshots-metadata",
+                                "--checkpoints-metadata", uuid], capture_output=True)
             if uuid not in subprocess.check_output([*VIRSH, "list", "--all", "--uuid"], text=True):
                 with directory_on(self.mountpoint) as directory:
                     kept.path(directory, kind=KEPT).unlink(missing_ok=True)
@@ -85,7 +86,7 @@ class Restarter:
 
 def watch(place: str, _form: str) -> int:
     """`place` is a mountpoint, or a volume's file of settings."""
-    mountpoint = tomllib.loads(Path(place).read_text())["mountpoint"] if os.path.isfile(place) else place
+    mountpoint = tomllib.loads(Path(place).read_text("utf-8-sig"))["mountpoint"] if os.path.isfile(place) else place
     restarter, last_trouble = Restarter(os.path.realpath(mountpoint)), ""
     while True:
         try:

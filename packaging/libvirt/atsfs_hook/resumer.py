@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from xml.etree.ElementTree import Element
 
 from .commands import answer_of, can_migrate
-from .domains import RESTART, VIRSH, Process, read_status, running_names, written_images
+from .domains import RESTART, VIRSH, Process, read_status, running_names, used_images
 
 # With this element a domain goes on after a takeover with no operator, and with end-if-taken one
 # that never can is cleared away; neither gain was measured. They are off because they act on a
@@ -50,6 +50,13 @@ def mountpoint_of(image: str, known: dict[str, str]) -> str:
     return known.get(image, "")
 
 
+def tell_libvirt(command: str, name: str, status: Element) -> None:
+    """Unless the domain has been started anew. virsh would try a name as another domain's id first."""
+    present = read_status(name)
+    if present is None or present.get("pid") == status.get("pid"):
+        subprocess.run([*VIRSH, command, "--domain", status.findtext("domain/uuid", "")])
+
+
 def resume_suspended(domains: dict[str, Element], refused: set[Process],
                      mountpoints: dict[str, str] | None = None) -> Iterator[str]:
     """Yields the names of those that it has resumed. `mountpoints` is a cache, by image."""
@@ -61,7 +68,7 @@ def resume_suspended(domains: dict[str, Element], refused: set[Process],
         if not process or process in refused:
             continue
         images = {}  # one on each volume, since each needs a resume
-        for image in written_images(domain).values():
+        for image in used_images(domain):
             mountpoint = mountpoint_of(image, mountpoints)
             if mountpoint not in waiting:
                 waiting[mountpoint] = {(guest["birth"], os.path.normpath(f"{mountpoint}/{file['path']}"))
@@ -77,7 +84,7 @@ def resume_suspended(domains: dict[str, Element], refused: set[Process],
             elif "refused" in states:
                 refused.add(process)
                 if process.among(answers).get("taken") and is_to_end_if_taken(domain):
-                    subprocess.run([*VIRSH, "destroy", name])
+                    tell_libvirt("destroy", name, status)
 
 
 def watch() -> None:
@@ -91,5 +98,5 @@ def watch() -> None:
         for name, status in domains.items():
             is_due = name in resumed_at and time.monotonic() < resumed_at[name] + PAUSE_MAY_FOLLOW_SECONDS
             if is_due and (status.get("state"), status.get("reason")) == ("paused", "ioerror"):
-                subprocess.run([*VIRSH, "resume", name])
+                tell_libvirt("resume", name, status)
         time.sleep(POLL_SECONDS)
