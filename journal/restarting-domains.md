@@ -8,6 +8,27 @@ The hook keeps each running domain's XML in its host's directory. That alone is 
 old XML can ruin a disk. The lease is proof. A takeover does not touch it, so it names its last writer until another comes, and needs no new record.
 The price is that `ls --lost-by` forgets a file once somebody has taken it.
 
+## Whether an XML is current
+
+At first any lost disk vouched for an XML, which gave four ways to boot an old one. Now a comment in the XML says how the domain stood to each disk.
+The first row that fits decides for that disk.
+
+| The disk | It says |
+|---|---|
+| is another file than the XML had | changed |
+| is shareable, and this host holds it | waiting |
+| was never released, and its last holder is the XML's host | lost |
+| has had no holder since a recovery found the XML current | lost |
+| still has the ticket with which the domain arrived paused | waiting |
+| is shareable and was last held elsewhere, or the guest never held it | nothing |
+| anything else | changed |
+
+A domain starts if a disk says lost and none says changed. Waiting counts as lost once its host has been taken over or has rebooted.
+Both together are refused with the reason. With neither lost nor waiting, the domain has stopped.
+
+To demand each disk's exact ticket would be simpler. But a guest gets new ones as it runs, and a death just after that would refuse a good XML.
+No lease can show that a disk was added, or that one on other storage was changed. Only the follower notices those.
+
 ## Only one survivor
 
 | Option | Outcome |
@@ -41,6 +62,8 @@ Peers leave a live host's domains to it, since only it can tell a guest that has
 |---|---|
 | running, silent | Its host holds its disk, with a heartbeat or without. |
 | lost | Its host was taken over or has rebooted, and nobody has written its disk since. |
+| paused | It has arrived on a live host, and has yet to run. |
+| outdated | Its disks changed, and the new XML was never written. |
 | starting | A host has claimed it. |
 | failed | A start has failed. That host leaves it to the others, and tries again after 30 s. |
 | stopped | Its disks were released cleanly, so it is not recovered. |
