@@ -126,6 +126,13 @@ struct SlotRecord {
     codec(self.version, self.known_features, self.features_in_use, self.mute);
     codec(self.is_joining, self.paths, self.cost_a_host, self.bulletin.overdue_beats);
     codec(self.bulletin.handed_off, self.padding);
+    // Only a version that has none of the later fields wants more, which can leave no room for
+    // them. The list is cut so that a takeover can write the slot.
+    if constexpr (std::is_same_v<decltype(codec), Decoder&>) {
+      const size_t count = self.bulletin.wanted.size();
+      if (count > regions_wanted_at_once && count <= max_wanted_regions)
+        return self.bulletin.wanted.resize(regions_wanted_at_once);
+    }
     codec(self.bulletin.filled_end);
     codec(self.initiator, self.ports);
     codec(self.is_forgotten);
