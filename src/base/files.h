@@ -56,6 +56,7 @@ struct Attributes {
   Ownership ownership;
   uint64_t size = 0;
   uint64_t allocated_bytes = 0;
+  uint64_t map_bytes = 0;  // besides those
   WallTime accessed, modified, changed;
 };
 

@@ -16,10 +16,18 @@ Task<Status> copy_piece(Connection& connection, RangeCopy copy, uint64_t skip, u
   co_await connection.wait_for_cap(copy.from, length);
   co_await connection.wait_for_cap(copy.to, length);
   BufferPool::Buffer buffer(connection.filesystem.copy_buffers, copy.party, length);
-  CO_ASSIGN(const uint64_t found, co_await copy.from.handle->read(copy.from_offset + skip, buffer));
-  if (found < length) co_return fail(Code::not_ready, "the source shrank during a copy");
+  Runtime& runtime = connection.filesystem.host.loop();
+  const Instant began = runtime.now();
+  const Result<uint64_t> found = co_await copy.from.handle->read(copy.from_offset + skip, buffer);
+  const Instant read_at = runtime.now();
+  copy.from.file.queue.meter().record(Operation::read, length, read_at - began, found.has_value());
+  CO_TRY(found);
+  if (*found < length) co_return fail(Code::not_ready, "the source shrank during a copy");
   const iovec memory{buffer.data(), length};
-  co_return co_await copy.to.handle->write(copy.to_offset + skip, {&memory, 1});
+  const Status written = co_await copy.to.handle->write(copy.to_offset + skip, {&memory, 1});
+  copy.to.file.queue.meter().record(Operation::write, length, runtime.now() - read_at,
+                                    written.has_value());
+  co_return written;
 }
 
 // Copies one hole, or some data in parallel pieces. Returns 0 at the end of the source.

@@ -39,7 +39,9 @@ Task<Status> store(Volume& volume, FileId file, const Json& request, Caps& caps)
 CapWatch::CapWatch(Host& host, Runtime& runtime)
     : host_(host),
       policies_(runtime),
-      quotas_(runtime, [&host] { return host.volume(); }),
+      quotas_(
+          runtime, [&host] { return host.volume(); },
+          [this](FileId file) { return learn_quotas(file); }),
       learners_(runtime),
       stop_requested_(runtime) {}
 
@@ -86,9 +88,14 @@ Task<> CapWatch::inherit(FileId file, std::optional<Caps>& caps) {
   const auto made = made_in_.find(file);
   const FileId made_in = made == made_in_.end() ? root_directory : made->second;
   const Result<Inherited> inherited = co_await policies_.of(*volume, file, made_in);
-  if (!inherited) co_return;
-  quotas_.assign(file, inherited->quotas);
+  if (!inherited) co_return quotas_.note_failure(file, inherited.error());
+  quotas_.assign(file, *inherited);
   caps = inherited->caps;
+}
+
+Task<> CapWatch::learn_quotas(FileId file) {
+  std::optional<Caps> caps;
+  co_await inherit(file, caps);
 }
 
 Task<> CapWatch::learn(FileId file) {

@@ -34,6 +34,7 @@ class CapWatch {
 
  private:
   Task<> look_around();
+  Task<> learn_quotas(FileId file);
   Task<> learn_and_tell(FileId file);
   Task<> learn_of_a_directorys_change();
   Task<> inherit(FileId file, std::optional<Caps>& caps);

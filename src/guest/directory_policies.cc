@@ -17,9 +17,17 @@ Task<Result<std::string>> xattr_or_nothing(Volume& volume, FileId file, const ch
 }
 
 template <typename T>
-Task<Status> read_into(T& value, Task<Result<T>> reading) {
-  CO_ASSIGN(value, co_await std::move(reading));
-  co_return ok();
+bool is_unreadable(const Result<T>& result) {
+  return failed_with(result, Code::io) || failed_with(result, Code::damaged);
+}
+
+// One bad record must neither lift the policies of the others nor stop every file beneath it.
+template <typename T>
+Task<Status> read_into(T& value, bool& is_whole, Task<Result<T>> reading) {
+  const Result<T> found = co_await std::move(reading);
+  if (found) value = *found;
+  is_whole &= found.has_value();
+  co_return found || is_unreadable(found) ? ok() : fail(found.error());
 }
 
 }  // namespace
@@ -57,9 +65,11 @@ void DirectoryPolicies::forget_old() {
 Task<Result<bool>> DirectoryPolicies::has_any(Volume& volume) {
   if (has_any_ || (had_none_at_ && is_fresh(*had_none_at_))) co_return has_any_;
   const Instant asked_at = runtime_.now();
-  CO_ASSIGN(const std::string mark,
-            co_await xattr_or_nothing(volume, root_directory, policies_xattr));
-  has_any_ |= !mark.empty();
+  const Result<std::string> mark =
+      co_await xattr_or_nothing(volume, root_directory, policies_xattr);
+  if (is_unreadable(mark)) co_return true;
+  CO_TRY(mark);
+  has_any_ |= !mark->empty();
   had_none_at_ = asked_at;
   co_return has_any_;
 }
@@ -70,9 +80,10 @@ Task<Result<DirectoryPolicies::Directory>> DirectoryPolicies::read(Volume& volum
   if (known != directories_.end() && is_fresh(known->second.read_at)) co_return known->second;
   Directory found{.read_at = runtime_.now()};
   TaskGroup reads(runtime_);
-  if (directory != root_directory) reads.spawn(read_into(found.parent, volume.parent(directory)));
-  reads.spawn(read_into(found.caps, read_caps(volume, directory)));
-  reads.spawn(read_into(found.quota, read_quota(volume, directory)));
+  if (directory != root_directory)
+    reads.spawn(read_into(found.parent, found.is_whole, volume.parent(directory)));
+  reads.spawn(read_into(found.caps, found.is_whole, read_caps(volume, directory)));
+  reads.spawn(read_into(found.quota, found.is_whole, read_quota(volume, directory)));
   CO_TRY(co_await reads.join());
   directories_[directory] = found;
   co_return found;
@@ -90,6 +101,7 @@ Task<Result<Inherited>> DirectoryPolicies::within(Volume& volume, FileId next) {
   CO_ASSIGN(const bool is_worth_a_walk, co_await has_any(volume));
   for (size_t depth = 0; is_worth_a_walk && depth < max_depth; ++depth) {
     CO_ASSIGN(const Directory directory, co_await read(volume, next));
+    inherited.is_whole &= directory.is_whole;
     inherited.caps = with_inherited(inherited.caps, directory.caps);
     if (directory.quota != 0) inherited.quotas.push_back({next, directory.quota});
     if (next == root_directory) break;

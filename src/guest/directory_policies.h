@@ -17,6 +17,7 @@ struct Quota {
 struct Inherited {
   Caps caps;  // each from the nearest directory that has one
   std::vector<Quota> quotas;
+  bool is_whole = true;  // or else a damaged directory may have more
 };
 
 // What a file or a directory has of its own. 0 is none.
@@ -40,6 +41,7 @@ class DirectoryPolicies {
     FileId parent;
     Caps caps;
     uint64_t quota = 0;
+    bool is_whole = true;
   };
 
   bool is_fresh(Instant read_at) const;

@@ -13,15 +13,18 @@ constexpr size_t parallel_files = 32;
 // Refused guests ask again and again, and must not keep the array busy with counts.
 constexpr int rest_per_count = 4;
 constexpr Duration shortest_rest = 100ms, longest_rest = 5s;
+// Only the quotas of a file that was idle get so old.
+constexpr Duration oldest_assignment = 3s;
 
-// What has gone meanwhile, or is damaged, counts as empty, and must not stop its neighbours.
+// What has gone meanwhile, or is unreadable, counts as empty, and must not stop its neighbours.
 bool counts_as_empty(const Error& error) {
-  return error.code == Code::stale || error.code == Code::not_found || error.code == Code::damaged;
+  return error.code == Code::stale || error.code == Code::not_found ||
+         error.code == Code::damaged || error.code == Code::io;
 }
 
-Task<Status> add_space_of(Volume& volume, FileId file, uint64_t& bytes) {
+Task<Status> add_space_of(Volume& volume, FileId file, bool is_listed, uint64_t& bytes) {
   const Result<Attributes> found = co_await volume.attributes(file);
-  if (found) bytes += found->allocated_bytes;
+  if (found && (is_listed || !found->linked)) bytes += found->allocated_bytes + found->map_bytes;
   co_return found || counts_as_empty(found.error()) ? ok() : fail(found.error());
 }
 
@@ -53,10 +56,12 @@ Task<Error> leaves_no_room(Volume& volume, Quota quota) {
                               format_size(quota.bytes), path.value_or("?"))};
 }
 
-void Quotas::assign(FileId file, const std::vector<Quota>& quotas) {
-  directories_.erase(file);
-  for (const Quota& quota : quotas) {
-    directories_[file].push_back(quota.directory);
+void Quotas::assign(FileId file, const Inherited& inherited) {
+  Assignment& assignment = files_[file];
+  assignment.asked_at = runtime_.now();
+  if (inherited.is_whole || !assignment.directories) assignment.directories = std::set<FileId>{};
+  for (const Quota& quota : inherited.quotas) {
+    assignment.directories->insert(quota.directory);
     const uint64_t limit = quota.bytes / block_bytes;
     const auto [found, is_new] = accounts_.try_emplace(quota.directory);
     Account& account = found->second;
@@ -67,8 +72,25 @@ void Quotas::assign(FileId file, const std::vector<Quota>& quotas) {
   }
 }
 
+void Quotas::note_failure(FileId file, Error error) {
+  const auto [found, is_new] = files_.try_emplace(file);
+  if (is_new || !found->second.directories) found->second.directories = fail(std::move(error));
+}
+
+// The caller is to have its quotas read again.
+bool Quotas::is_due(Assignment& assignment) {
+  if (runtime_.now() < assignment.asked_at + oldest_assignment) return false;
+  assignment.asked_at = runtime_.now();
+  return !stopping_;
+}
+
+Task<> Quotas::learn_again(FileId file) {
+  co_await runtime_.yield();  // take() is called in the middle of a step
+  co_await learn_(file);
+}
+
 void Quotas::keep_only(const std::function<bool(FileId)>& is_open) {
-  std::erase_if(directories_, [&](const auto& each) { return !is_open(each.first); });
+  std::erase_if(files_, [&](const auto& each) { return !is_open(each.first); });
 }
 
 Task<> Quotas::stop() {
@@ -78,11 +100,13 @@ Task<> Quotas::stop() {
 }
 
 bool Quotas::take(FileId file) {
-  const auto found = directories_.find(file);
-  if (found == directories_.end()) return true;
+  const auto found = files_.find(file);
+  if (found == files_.end()) return true;
+  if (!found->second.directories) return false;
+  if (is_due(found->second)) counting_.spawn(learn_again(file));
   auto has_credit = [this](FileId directory) { return accounts_.at(directory).credit > 0; };
-  if (!std::ranges::all_of(found->second, has_credit)) return false;
-  for (const FileId directory : found->second) {
+  if (!std::ranges::all_of(*found->second.directories, has_credit)) return false;
+  for (const FileId directory : *found->second.directories) {
     Account& account = accounts_.at(directory);
     --account.credit;
     ++account.taken;
@@ -93,11 +117,16 @@ bool Quotas::take(FileId file) {
 }
 
 Task<Status> Quotas::wait_for_room(FileId file, uint64_t blocks) {
-  const auto found = directories_.find(file);
-  if (found == directories_.end()) co_return ok();
-  const std::vector<FileId> directories = found->second;
-  waiters_.insert(file);
-  for (const FileId directory : directories) CO_TRY(co_await wait_for_room_in(directory, blocks));
+  auto found = files_.find(file);
+  if (found != files_.end() && (!found->second.directories || is_due(found->second))) {
+    co_await learn_(file);
+    found = files_.find(file);
+  }
+  if (found == files_.end()) co_return ok();
+  const Result<std::set<FileId>> directories = found->second.directories;
+  CO_TRY(directories);
+  if (!directories->empty()) waiters_.insert(file);
+  for (const FileId directory : *directories) CO_TRY(co_await wait_for_room_in(directory, blocks));
   co_return ok();
 }
 
@@ -151,16 +180,17 @@ Task<> Quotas::count(FileId directory, Account& account) {
 
 Task<Result<uint64_t>> Quotas::usage(FileId directory) {
   const std::shared_ptr<Volume> volume = volume_();
-  std::set<FileId> files;
-  for (const auto& [file, directories] : directories_) {
-    if (std::ranges::count(directories, directory) > 0) files.insert(file);
+  std::set<FileId> listed;
+  CO_TRY(co_await add_files_beneath(*volume, directory, listed));
+  std::set<FileId> files = listed;
+  for (const auto& [file, assignment] : files_) {
+    if (assignment.directories && assignment.directories->contains(directory)) files.insert(file);
   }
-  CO_TRY(co_await add_files_beneath(*volume, directory, files));
   uint64_t bytes = 0;
   TaskGroup reads(runtime_);
   for (const FileId file : files) {
     co_await reads.wait_until_fewer_than(parallel_files);
-    reads.spawn(add_space_of(*volume, file, bytes));
+    reads.spawn(add_space_of(*volume, file, listed.contains(file), bytes));
   }
   CO_TRY(co_await reads.join());
   co_return bytes;

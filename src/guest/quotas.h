@@ -5,6 +5,7 @@
 //
 // Invariants:
 // - Only a count that began after a request came can refuse it.
+// - A file whose quotas could never be read does not grow.
 // - A host publishes its growth before it counts. So peers miss at most one credit of it.
 #pragma once
 
@@ -24,10 +25,17 @@ class Quotas final : public GrowthGate {
  public:
   using PresentVolume = std::function<std::shared_ptr<Volume>()>;
 
-  Quotas(Runtime& runtime, PresentVolume volume)
-      : runtime_(runtime), volume_(std::move(volume)), counting_(runtime), counted_(runtime) {}
+  using Learn = std::function<Task<>(FileId)>;  // it ends with assign() or note_failure()
 
-  void assign(FileId file, const std::vector<Quota>& quotas);
+  Quotas(Runtime& runtime, PresentVolume volume, Learn learn)
+      : runtime_(runtime),
+        volume_(std::move(volume)),
+        learn_(std::move(learn)),
+        counting_(runtime),
+        counted_(runtime) {}
+
+  void assign(FileId file, const Inherited& inherited);
+  void note_failure(FileId file, Error error);  // what was known of it stays
   void keep_only(const std::function<bool(FileId)>& is_open);
   std::set<FileId> take_waiters() { return std::exchange(waiters_, {}); }  // since the last call
   Task<> stop();  // waits for the counts that are running
@@ -49,14 +57,22 @@ class Quotas final : public GrowthGate {
     std::set<FileId> grown;         // since the last began
   };
 
+  struct Assignment {
+    Result<std::set<FileId>> directories;  // that have a quota
+    Instant asked_at;
+  };
+
+  bool is_due(Assignment& assignment);
+  Task<> learn_again(FileId file);
   void begin_count(FileId directory, Account& account);
   Task<> count(FileId directory, Account& account);
   Task<Status> wait_for_room_in(FileId directory, uint64_t blocks);
 
   Runtime& runtime_;
   PresentVolume volume_;
-  std::map<FileId, Account> accounts_;                 // by directory; none is ever removed
-  std::map<FileId, std::vector<FileId>> directories_;  // of each open file that has a quota
+  Learn learn_;
+  std::map<FileId, Account> accounts_;  // by directory; none is ever removed
+  std::map<FileId, Assignment> files_;  // that are open
   std::set<FileId> waiters_;
   bool stopping_ = false;
   TaskGroup counting_;

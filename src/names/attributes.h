@@ -51,6 +51,7 @@ class FileAttributes {
     // On the writer's host: see Content.
     std::optional<WallTime> unrecorded_time;
     WallTime time_in_inode;
+    uint64_t map_bytes = 0;
 
     void add(const Unpublished& changes);
   };

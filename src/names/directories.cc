@@ -189,13 +189,14 @@ Task<Result<OpenedFile>> Directories::create(FileId directory, std::string name,
   co_return OpenedFile{*attributes, std::move(handle)};
 }
 
-Task<Result<OpenedFile>> Directories::create_unnamed(Ownership ownership) {
+Task<Result<OpenedFile>> Directories::create_unnamed(Ownership ownership, FileId made_in) {
   CO_ASSIGN(auto running, begin_change());
   CO_ASSIGN(std::unique_ptr<Handle> handle, co_await images_.create());
   const FileId file = handle->id();
   Claim<InodeRecord> inode(session_, session_.geometry().inode(file.index));
   Status status = co_await inode.load_and_update([&](InodeRecord& next) {
     next = new_inode(file, FileKind::regular, ownership, session_.runtime().wall_time());
+    next.parent = made_in;
     return Decision::write;
   });
   Look look = index_.new_look();

@@ -29,7 +29,8 @@ class Directories {
 
   Task<Result<OpenedFile>> create(FileId directory, std::string name, FileKind kind,
                                   Ownership ownership, CommitNote* note, const LookAhead* ahead);
-  Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
+  // Until it has a name, it has the quotas and limits of `made_in`.
+  Task<Result<OpenedFile>> create_unnamed(Ownership ownership, FileId made_in = root_directory);
   Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
                     CommitNote* note);
   Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note,
