@@ -85,6 +85,17 @@ def is_expected(history, entry):
     return entry.error == "ESTALE" and not holds and was_removed(history, entry)
 
 
+def is_a_guests(handle, entry):
+    earlier = {other.kind for other in handle.requests if other.ok and other.end <= entry.start}
+    return "start_qemu" in earlier or ("lock" in earlier and "close" not in earlier)
+
+
+def was_synced(history, change, time):
+    return change.kind in ("write", "truncate") and any(
+        other.kind == "fsync" and other.ok and change.end <= other.start and other.end <= time
+        for other in history.handles[change.handle].requests)
+
+
 def may_have_changed_the_size(history, entry):
     """A full array may have taken a new size that it refused. The mount then says EIO, and not ENOSPC."""
     handle = history.handles.get(entry.handle)
@@ -92,9 +103,12 @@ def may_have_changed_the_size(history, entry):
         return False
     if entry.kind != "write":
         return entry.kind == "truncate"
-    size = 0  # the least that this handle can be sure of
+    if handle and is_a_guests(handle, entry):  # it must get ENOSPC even then, so that it pauses
+        return False
+    size = 0  # the least that the file is sure to have
     for other in sorted(history.by_file[entry.file], key=lambda other: other.start):
-        is_done = other.ok and other.end <= entry.start and other.handle == entry.handle
+        is_done = other.ok and other.end <= entry.start and (
+            other.handle == entry.handle or was_synced(history, other, entry.start))
         if other.kind == "truncate" and other.start <= entry.end:
             size = other.offset if is_done else min(size, other.offset)
         elif other.kind == "write" and is_done:

@@ -197,6 +197,15 @@ def is_in_doubt(history, entry, calls):
     return False
 
 
+def resizes_or_unlocks(entry, calls):
+    """An open file's write always ends at one place, and its truncate always gives one size, which is greater."""
+    if entry.kind != "use_open_file":
+        return entry.kind == "append" or (entry.kind, entry.target) == ("set", "data")
+    done = {other.target for other in calls["use_open_file"]
+            if other.handle == entry.handle and other.ok and other.end <= entry.start}
+    return entry.target in ("write", "truncate") and not done & {entry.target, "truncate"}
+
+
 def check_errors(history, calls):
     """Only the documented errors, and only on a host that had a reason to fail just then."""
     failed, last_worked = set(), {}
@@ -217,9 +226,7 @@ def check_errors(history, calls):
         ):
             continue
         # A full array leaves a new size in doubt, and refuses the unlock that ends a turn.
-        is_exposed = entry.kind == "append" or (entry.kind, entry.target) in (
-            ("set", "data"), ("use_open_file", "write"), ("use_open_file", "truncate"))
-        if entry.error == "EIO" and is_exposed and space.met_a_full_array(history, entry):
+        if entry.error == "EIO" and resizes_or_unlocks(entry, calls) and space.met_a_full_array(history, entry):
             continue
         if entry.handle:
             failed.add(entry.handle)

@@ -297,6 +297,24 @@ def full_array_leaves_a_size_in_doubt(story, falsified):
 
 
 @STORIES.of("P8", progress.check_errors)
+def full_array_gives_a_guest_no_eio(story, falsified):
+    image = story.holder("h0")
+    if falsified:
+        image.do("start_qemu")
+    story.fault("run_out_of_space", "h0", 2)
+    image.write(error="EIO", offset=1 << 40)
+
+
+@STORIES.of("P8", progress.check_errors)
+def full_array_leaves_no_doubt_of_a_size_that_another_has_synced(story, falsified):
+    earlier = story.holder("h0")
+    earlier.do("fsync")
+    earlier.do("close")
+    story.fault("run_out_of_space", "h0", 2)
+    story.open("h0").write(error="EIO", offset=0 if falsified else 1 << 40)
+
+
+@STORIES.of("P8", progress.check_errors)
 def full_array_fails_a_host_that_had_to_resend(story, falsified):
     image = story.holder("h0")
     story.fault("run_out_of_space", "h0", 2)
