@@ -5,7 +5,8 @@ import subprocess
 
 from processes import ROOT
 
-LAST_RELEASE = "c9a541fd"
+LAST_RELEASE = "c9a541fd"  # the last without snapshots and tickets
+RELEASE_WITH_SNAPSHOTS = "3b9bbe59"
 
 
 def built_from(revision, programs=("atsfs",)):
