@@ -218,7 +218,10 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
   // A hold would count as its arrival, and end the search for the tickets of its other disks.
   const bool is_vouched_for = credential.kind == Credential::Kind::needless &&
                               credential.tenure == Tenure{} && handle.token().process.id != 0;
-  if (opening.marks.is_yet_to_seek && is_vouched_for) co_return ok();
+  if (opening.marks.is_yet_to_seek && is_vouched_for) {
+    const Startup startup = co_await startup_of_caller(request);
+    if (startup != Startup::over) co_return ok();
+  }
   const bool is_for_writing = handle.token().is_open_for_writing;
   if (is_for_writing && !takes_locks(opening)) co_return co_await take_up(request, opening);
   // It may close its other descriptor next, and the kernel tells us of that too late.

@@ -3,10 +3,12 @@
 import os
 
 import pytest
-from cast import peek
+from bare_qemu import blockdev
+from cast import create, peek
 from mounted import MiB, run
 from proxmox_site import Refused, Site, Vm
 from test_loaded_state import LOADSTATE
+from test_managed_guests import plug_in, use
 from test_proxmox_guests import running_vm
 
 
@@ -61,3 +63,18 @@ def test_clones_of_an_unchanged_template_share_one_snapshot(cast):
         return [row["identity"] for row in here.site.lab.json("snapshot", "list", here.image(template))]
 
     assert snapshots_after_a_clone(100) == snapshots_after_a_clone(101)
+
+
+@pytest.mark.parametrize("is_written", [True, False])
+def test_a_migrated_guest_can_move_on_with_a_first_disk_that_was_plugged_in(cast, tmp_path, is_written):
+    here, there = Site(cast).nodes
+    vm = Vm(here)
+    local = blockdev(create(tmp_path / "other-storage"), locking="off")
+    vm.qemu = cast.target(local)
+    assert cast.qemu(local).migrates_to(vm.qemu)
+    *_, options = here.task(("activate_volume", vm.disk), ("qemu_blockdev_options", vm.disk))
+    assert not plug_in(vm.qemu, options["filename"], "new")
+    assert not is_written or use(vm.qemu, "new", "write -P 5")
+    assert not vm.qemu.qmp("device_add", driver="virtio-blk-pci", drive="new", id="plugged")
+    vm.prepare(there, source=here)
+    assert here.site.lab.json("ls", here.image(vm.disk))["files"][0]["holder"] == "h0"
