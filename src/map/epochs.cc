@@ -41,12 +41,18 @@ void Epochs::review(State state) {
   Viewers viewers = Viewers::of(table_, has_origin_);
   if (pinned_) viewers.others.push_back({Sight::of(table_, *pinned_), true});
   if (cut_) viewers.others.push_back({Sight::of(table_, *cut_)});
+  if (draft_) {
+    viewers.others.push_back({viewers.image.value()});
+    viewers.image = Sight::of(table_, *draft_);
+  }
   if (in_doubt_ && guard("failed_table_keeps_its_viewers")) {
     const Viewers possible = Viewers::of(*in_doubt_, false);
     viewers.others.insert(viewers.others.end(), possible.others.begin(), possible.others.end());
     const bool is_a_rollback =
         !in_doubt_->branches.empty() && in_doubt_->branches.back().first > table_.epoch;
-    if (is_a_rollback) state = State::sight_in_doubt;
+    const bool commits_a_draft = in_doubt_->snapshots.size() > table_.snapshots.size() &&
+                                 in_doubt_->branches != table_.branches;
+    if (is_a_rollback || commits_a_draft) state = State::sight_in_doubt;
   }
   std::scoped_lock lock(commons_.mutex);
   state_ = state;
@@ -55,6 +61,7 @@ void Epochs::review(State state) {
 }
 
 Epoch Epochs::current() const {
+  if (draft_) return *draft_;
   return std::max({table_.epoch, root_.newest_epoch, after_last_cut_, first_private_});
 }
 
@@ -69,6 +76,12 @@ Epoch Epochs::cut() {
 
 void Epochs::end_cut() {
   cut_.reset();
+  review(state_);
+}
+
+void Epochs::set_draft(std::optional<Epoch> epoch) {
+  ATSFS_ASSERT(!turn_.is_free());
+  draft_ = epoch;
   review(state_);
 }
 

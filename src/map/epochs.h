@@ -37,6 +37,10 @@ class Epochs {
   Epoch cut();
   void end_cut();
   bool is_cut() const { return cut_.has_value(); }
+  // See draft.h. Meanwhile this host's changes go to that epoch, which table() hides from the
+  // image.
+  void set_draft(std::optional<Epoch> epoch);
+  bool has_a_draft() const { return draft_.has_value(); }
   // Until the next call, the snapshot of that epoch counts as clonable.
   void pin(std::optional<Epoch> epoch);
   void heed_origin();  // see JournalledMap
@@ -62,7 +66,7 @@ class Epochs {
   StoredAs stored_;
   bool is_settled_ = true;
   std::optional<SnapshotTable> in_doubt_;  // what a failed write may have left
-  std::optional<Epoch> cut_, pinned_;
+  std::optional<Epoch> cut_, pinned_, draft_;
   bool has_origin_ = root_.has_origin();
   Epoch after_last_cut_;
   Viewers viewers_;

@@ -250,6 +250,10 @@ Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file) {
                  "this file has snapshots; delete them first, with 'atsfs snapshot delete --all'");
 }
 
+Status check_room_for_a_snapshot(Content& file, const std::string& name) {
+  return check_may_take(file, name);
+}
+
 Error no_such_snapshot(std::string_view name) {
   return {Code::not_found, fmt::format("there is no snapshot '{}'", name)};
 }

@@ -52,5 +52,7 @@ Task<Result<SnapshotTable>> read_snapshot_table(HostSession& session, FileId fil
 // For deleting or replacing the file. A damaged one can always go.
 Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file);
 Error no_such_snapshot(std::string_view name);
+// With the table's turn.
+Status check_room_for_a_snapshot(Content& file, const std::string& name);
 
 }  // namespace atsfs
