@@ -1,5 +1,7 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -47,6 +49,15 @@ bool explain_unknown_command(const CLI::App& app) {
   say(stderr, "{} has no command '{}'. {}\n", prefix, extra.front(),
       meant ? fmt::format("Did you mean '{}'?", *meant) : fmt::format("See `{} --help`.", prefix));
   return true;
+}
+
+// Else an image would get a closed one's number, and the messages with it. Input and output
+// get theirs open the wrong way, so that a stream that goes nowhere is still an error.
+bool fill_standard_descriptors() {
+  return std::ranges::all_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, [](int one) {
+    return fcntl(one, F_GETFD) >= 0 ||
+           open("/dev/null", one == STDOUT_FILENO ? O_RDONLY : O_WRONLY) == one;
+  });
 }
 
 int run(int argument_count, char** arguments) {
@@ -109,6 +120,7 @@ int run(int argument_count, char** arguments) {
 }  // namespace atsfs::cli
 
 int main(int argument_count, char** arguments) {
+  if (!atsfs::cli::fill_standard_descriptors()) return atsfs::cli::exit_failure;
   std::signal(SIGPIPE, SIG_IGN);  // a dropped connection is an error to handle, not a death
   spdlog::set_default_logger(spdlog::stderr_color_mt("atsfs"));
   spdlog::set_pattern("%Y-%m-%d %T.%e %^%l%$: %v");

@@ -23,12 +23,15 @@ bool sync_directory(const fs::path& path) {
 }
 
 StagedFile::StagedFile(const fs::path& path)
-    : path_(fs::absolute(path)),
+    : path_(path),
       hidden_path_(path_.parent_path() / fmt::format(".atsfs-cp-{:08x}", std::random_device()())) {}
 
 Result<std::unique_ptr<StagedFile>> StagedFile::create(const fs::path& path, mode_t mode,
                                                        int access) {
-  std::unique_ptr<StagedFile> file(new StagedFile(path));
+  std::error_code error;
+  const fs::path whole = fs::absolute(path, error);
+  if (error) return fail(Code::invalid, "cannot create \"{}\": {}", path.string(), error.message());
+  std::unique_ptr<StagedFile> file(new StagedFile(whole));
   file->descriptor_ =
       FileDescriptor(open(file->path_.parent_path().c_str(), O_TMPFILE | access, mode));
   if (!file->descriptor_ && errno == EOPNOTSUPP) {

@@ -5,17 +5,17 @@
 #include <unistd.h>
 #include <set>
 
-#include <random>
-
 #include "base/hooks.h"
 #include "cli/command.h"
 #include "cli/file_holds.h"
 #include "cli/listed_snapshots.h"
 #include "cli/progress_line.h"
+#include "cli/replacement.h"
 #include "cli/source_watch.h"
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
 #include "layout/caps.h"
+#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {
@@ -27,17 +27,6 @@ struct Options {
   bool force = false, progress = false;
 };
 
-// An image that is restored from a backup is still the same guest's disk, and no other's to read.
-Status inherit_ownership(int replaced, int copy, const fs::path& path) {
-  struct stat old, made;
-  const bool is_kept = fstat(replaced, &old) == 0 && fstat(copy, &made) == 0 &&
-                       ((old.st_uid == made.st_uid && old.st_gid == made.st_gid) ||
-                        fchown(copy, old.st_uid, old.st_gid) == 0) &&
-                       fchmod(copy, old.st_mode & 0777) == 0;
-  if (is_kept) return ok();
-  return fail_with_errno(Code::denied, "cannot keep the owner and mode of {}", path.string());
-}
-
 // Only root sees them.
 Status inherit_caps(const fs::path& replaced, int copy) {
   std::array<char, 512> text;
@@ -45,6 +34,12 @@ Status inherit_caps(const fs::path& replaced, int copy) {
   if (length < 0 && (errno == ENODATA || errno == ENOENT || errno == EOPNOTSUPP)) return ok();
   if (length >= 0 && fsetxattr(copy, caps_xattr, text.data(), length, 0) == 0) return ok();
   return fail_with_errno(Code::io, "cannot keep the limit of {}", replaced.string());
+}
+
+bool is_a_snapshot(const fs::path& path) {
+  struct stat status;
+  return stat(path.c_str(), &status) == 0 && SnapshotId::is_inode_number(status.st_ino) &&
+         find_mount(path);
 }
 
 Result<fs::path> choose_destination(const Options& options) {
@@ -61,6 +56,9 @@ Result<fs::path> choose_destination(const Options& options) {
   }
   if (!fs::is_regular_file(to, ignored))
     return fail(Code::invalid, "{} is not a file", to.string());
+  if (is_a_snapshot(to))
+    return fail(Code::invalid, "{} is a snapshot, and cannot change; copy to another name",
+                to.string());
   if (!options.force) return fail(Code::exists, "{} exists. --force replaces it", to.string());
   TRY(hold_for_replacement(to));  // these two only to fail early
   if (const auto snapshots = list_snapshots(to); snapshots && !snapshots->empty()) {
@@ -113,40 +111,20 @@ Status copy_consistently(int from, int to, const Options& options) {
   return again->digest == copied->digest ? ok() : fail(changed_meanwhile(options.from));
 }
 
-// Only the file that is held may lose its name. Off atsfs, nothing keeps out a writer with no lock.
-// So there it has a second name, until it is seen to have no writer although none can come any
-// more.
-Status replace(const FileDescriptor& held, StagedFile& copy, const fs::path& path) {
-  const bool is_guarded = is_on_atsfs(held.number());
-  const fs::path spare =
-      path.parent_path() / fmt::format("atsfs-replaced-{:08x}", std::random_device()());
-  bool has_spare_name = false;
-  auto last_look = [&]() -> Status {
-    TRY(check_still_named(held.number(), path));
-    if (is_guarded) return ok();
-    if (is_open_for_writing(held.number())) return fail(being_written(path));
-    copy.keep_replaced_as(spare);
-    has_spare_name = true;
-    return ok();
-  };
-  const Status committed = copy.commit(true, last_look);
-  if (!has_spare_name) return committed;
-  if (!check_still_named(held.number(), path) && is_open_for_writing(held.number())) {
-    return fail(Code::busy,
-                "{} was opened for writing just as it was replaced. That program has the old file, "
-                "which is now {}",
-                path.string(), spare.string());
-  }
-  unlink(spare.c_str());
-  return committed;
+// IMAGE@NAME has its image's format, and NAME may have dots of its own.
+fs::path without_a_snapshots_name(const fs::path& path, const std::set<fs::path>& formats) {
+  const std::string name = path.filename();
+  if (formats.contains(path.extension()) && !is_a_snapshot(path)) return name;
+  return name.substr(0, name.rfind('@'));
 }
 
 // A guest that is told to expect a raw disk would find garbage, and so would one given a VMDK's
 // description alone.
 Status refuse_a_conversion(const fs::path& from, const fs::path& to) {
   const std::set<fs::path> formats{".qcow2", ".vmdk", ".vhdx", ".vdi", ".raw"};
-  const fs::path source = from.extension(), target = to.extension();
-  const bool is_flat = from.stem().string().ends_with("-flat") && target == ".raw";
+  const fs::path image = without_a_snapshots_name(from, formats);
+  const fs::path source = image.extension(), target = to.extension();
+  const bool is_flat = image.stem().string().ends_with("-flat") && target == ".raw";
   if (source == target || is_flat || !formats.contains(source) || !formats.contains(target))
     return ok();
   return fail(Code::invalid, "it does not convert; use: qemu-img convert -O {} {} {}",
