@@ -2,6 +2,10 @@
 
 #include <sys/stat.h>
 
+#include <random>
+#include <thread>
+
+#include "base/units.h"
 #include "cli/source_watch.h"
 #include "locks/byte_locks.h"
 
@@ -10,7 +14,11 @@ namespace atsfs::cli {
 namespace fs = std::filesystem;
 namespace {
 
-// On atsfs this sees only the guests of this host. The lease stands for the others.
+constexpr ByteRange resizing_byte{replacement_byte.first + 2, replacement_byte.first + 2};
+constexpr Duration wait_for_a_resize = 30s;
+
+// Of QEMU's bytes on atsfs, this sees only the guests of this host. The lease stands for the
+// others.
 bool has_another_locked(int file, ByteRange byte) {
   flock other{.l_type = F_WRLCK, .l_start = off_t(byte.first), .l_len = 1};
   return fcntl(file, F_OFD_GETLK, &other) == 0 && other.l_type != F_UNLCK;
@@ -25,6 +33,12 @@ Result<bool> lock_as_qemu(int file, ByteRange byte, const std::string& path) {
   const auto refusal = fail_with_errno(Code::io, "cannot lock {}", path);
   if (!has_no_locks || is_on_atsfs(file)) return refusal;
   return true;
+}
+
+Status admit_no_new_writer(int file, const std::string& path) {
+  flock replacing{.l_type = F_RDLCK, .l_start = replacement_byte.first, .l_len = 1};
+  if (fcntl(file, F_OFD_SETLK, &replacing) == 0) return ok();
+  return fail_with_errno(Code::busy, "cannot lock {}", path);
 }
 
 }  // namespace
@@ -50,24 +64,47 @@ Result<LockedFile> hold_for_replacement(const fs::path& path) {
     if (is_open_for_writing(file.number())) return fail(being_written(path));
     return file;
   }
-  flock replacing{.l_type = F_RDLCK, .l_start = replacement_byte.first, .l_len = 1};
-  if (fcntl(file.number(), F_OFD_SETLK, &replacing) != 0)
-    return fail_with_errno(Code::busy, "cannot lock {}", path.string());
+  TRY(admit_no_new_writer(file.number(), path));
   const std::optional<LocalWriters> writers = find_local_writers(file.number());
   if (writers == LocalWriters::program || writers == LocalWriters::guest)
     return fail(being_written(path));
   return file;
 }
 
-Result<LockedFile> hold_for_writing(const fs::path& path) {
+Result<LockedFile> hold_alone(const fs::path& path) {
   TRY(hold_for_replacement(path));  // only that can tell a writer with no lock from ourselves
   LockedFile file(open(path.c_str(), O_RDWR));
   if (!file) return fail_with_errno(Code::io, "cannot write {}", path.string());
+  if (is_on_atsfs(file.number())) {
+    TRY(admit_no_new_writer(file.number(), path));
+  } else {
+    file = LockedFile(open(path.c_str(), O_RDONLY));
+    if (!file) return fail_with_errno(Code::io, "cannot read {}", path.string());
+  }
   ASSIGN(const bool is_locked, lock_as_qemu(file.number(), qemu_writes, path));
   if (!is_locked || has_another_locked(file.number(), qemu_forbids_writers))
     return fail(Code::busy, "{} is in use; stop what has it open", path.string());
   TRY(keep_writers_out(file.number(), path));
   return file;
+}
+
+// A descriptor that only reads can only share a lock. Of two who lock and then look, at least one
+// sees the other.
+Result<LockedFile> hold_for_resizing(const fs::path& path) {
+  std::random_device random;
+  const auto deadline = std::chrono::steady_clock::now() + wait_for_a_resize;
+  for (; std::chrono::steady_clock::now() < deadline;
+       std::this_thread::sleep_for(random() % 200 * 1ms)) {
+    LockedFile file(open(path.c_str(), O_RDONLY));
+    if (!file) return fail_with_errno(Code::io, "cannot open {}", path.string());
+    ASSIGN(const bool is_locked, lock_as_qemu(file.number(), resizing_byte, path));
+    flock other{.l_type = F_WRLCK, .l_start = resizing_byte.first, .l_len = 1};
+    if (fcntl(file.number(), F_OFD_GETLK, &other) != 0)
+      return fail_with_errno(Code::io, "cannot lock {}", path.string());
+    if (is_locked && other.l_type == F_UNLCK) return file;
+  }
+  return fail(Code::busy, "{} is locked whole, or another resize has not ended; try later",
+              path.string());
 }
 
 Status check_still_named(int file, const fs::path& path) {

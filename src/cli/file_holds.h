@@ -32,8 +32,12 @@ Status keep_writers_out(int file, const std::string& path);
 // Its guest would go on, and lose all that it wrote to a file that no longer has a name. On atsfs
 // none can start while the result is open.
 Result<LockedFile> hold_for_replacement(const std::filesystem::path& path);
-// Opens it as a guest would. It fails while anybody writes the file, or has it as a backing file.
-Result<LockedFile> hold_for_writing(const std::filesystem::path& path);
+// Locks it as a guest would. It fails while anybody writes the file, or has it as a backing file.
+// On atsfs none can start. Elsewhere the result is open only for reading, so that
+// is_open_for_writing() can still find another.
+Result<LockedFile> hold_alone(const std::filesystem::path& path);
+// Waits for every other `atsfs resize` of that image, on any host.
+Result<LockedFile> hold_for_resizing(const std::filesystem::path& path);
 
 Status check_still_named(int file, const std::filesystem::path& path);
 

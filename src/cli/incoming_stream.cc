@@ -12,6 +12,19 @@
 namespace atsfs::cli {
 namespace {
 
+// Holes are passed over, where the filesystem knows of them.
+Status write_zeros(int file, uint64_t begin, uint64_t end) {
+  const Bytes zeros(block_bytes);
+  for (; begin < end; begin += zeros.size()) {
+    const off_t data = lseek(file, off_t(begin), SEEK_DATA);
+    if (data >= off_t(end) || (data < 0 && errno == ENXIO)) break;
+    if (data >= 0) begin = data;
+    TRY(write_all(file, std::span(zeros).first(std::min(zeros.size(), end - begin)), begin,
+                  "write the image"));
+  }
+  return ok();
+}
+
 Status apply_record(int file, const StreamRecord& record, const Bytes& data) {
   if (record.kind == StreamRecord::Kind::data) {
     const AlignedBytes aligned(data.size());
@@ -20,6 +33,7 @@ Status apply_record(int file, const StreamRecord& record, const Bytes& data) {
   }
   const int punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
   if (fallocate(file, punch, off_t(record.offset), off_t(record.length)) == 0) return ok();
+  if (errno == EOPNOTSUPP) return write_zeros(file, record.offset, record.offset + record.length);
   return fail_with_errno(Code::io, "cannot make a hole in the image");
 }
 
@@ -71,6 +85,20 @@ Status IncomingStream::apply_to(int file) {
   }));
   while (!writes.is_empty()) TRY(writes.take());
   return fsync(file) == 0 ? ok() : fail_with_errno(Code::io, "cannot sync the image");
+}
+
+Status IncomingStream::make_room_in(int file) {
+  const auto size = off_t(header().size);
+  if (lseek(file, 0, SEEK_END) < size && ftruncate(file, size) != 0)
+    return fail_with_errno(Code::io, "cannot set the size of the image");
+  shows_progress_ = false;
+  return read_records([&](StreamRecord record, const Bytes& data) -> Status {
+    if (data.empty() ||
+        fallocate(file, FALLOC_FL_KEEP_SIZE, off_t(record.offset), off_t(record.length)) == 0 ||
+        errno == EOPNOTSUPP)
+      return ok();
+    return fail_with_errno(Code::io, "cannot make room in the image");
+  });
 }
 
 Result<IncomingStream> IncomingStream::spool_to(int spool) {

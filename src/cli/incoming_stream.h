@@ -14,11 +14,15 @@ class IncomingStream {
   static Result<IncomingStream> open(int descriptor, bool shows_progress);
 
   const StreamHeader& header() const { return decoder_.header(); }
+  bool shows_progress() const { return shows_progress_; }
 
-  // Only one of these three may be called, and once.
+  // Only one of these four may be called, and once.
   // Gives `file` the stream's size and writes to it, so a failure leaves that half done. A file
   // that has the base's content, or is half done, then has the snapshot's.
   Status apply_to(int file);
+  // Gives `file` the length and the space that apply_to() will need, as far as its filesystem can
+  // promise that. No byte of it changes.
+  Status make_room_in(int file);
   // Verifies all of it, keeps it in the empty file `spool`, and returns it from there.
   Result<IncomingStream> spool_to(int spool);
   Status skip() {

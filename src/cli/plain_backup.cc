@@ -1,12 +1,16 @@
 #include "cli/plain_backup.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
-#include "cli/file_holds.h"
+#include <cstring>
+
 #include "cli/output.h"
-#include "cli/staged_file.h"
+#include "cli/replacement.h"
+#include "cli/source_watch.h"
+#include "cli/sparse_copy.h"
 
 namespace atsfs::cli {
 namespace {
@@ -52,8 +56,56 @@ Status check_base(const fs::path& path, int file, const StreamHeader& header) {
 }
 
 Status move_durably(const fs::path& from, const fs::path& to) {
-  if (rename(from.c_str(), to.c_str()) == 0 && sync_directory(to.parent_path())) return ok();
+  // NFS has no RENAME_NOREPLACE.
+  const bool is_moved =
+      renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0 ||
+      (errno == EINVAL && access(to.c_str(), F_OK) != 0 && rename(from.c_str(), to.c_str()) == 0);
+  if (is_moved && sync_directory(to.parent_path())) return ok();
   return fail_with_errno(Code::io, "cannot rename {}", from.string());
+}
+
+Result<FileDescriptor> open_to_change(const fs::path& path, const LockedFile& held) {
+  FileDescriptor file(open(changing_name(path).c_str(), O_RDWR));
+  if (!file) return fail_with_errno(Code::io, "cannot write {}", changing_name(path).string());
+  TRY(check_still_named(held.number(), changing_name(path)));
+  return file;
+}
+
+// Nothing keeps out a program that takes no lock.
+Status check_nobody_came(const fs::path& path, int file, const struct stat& before) {
+  if (is_open_for_writing(file)) return fail(being_written(path));
+  struct stat now;
+  const bool is_the_same = fstat(file, &now) == 0 && now.st_size == before.st_size &&
+                           now.st_mtim.tv_sec == before.st_mtim.tv_sec &&
+                           now.st_mtim.tv_nsec == before.st_mtim.tv_nsec &&
+                           now.st_nlink <= before.st_nlink;
+  if (is_the_same) return ok();
+  return fail(Code::busy, "{} changed while the stream arrived; look at it, and retry",
+              path.string());
+}
+
+// They hold its ACL and its label too.
+bool inherit_xattrs(int replaced, int copy) {
+  std::string names(XATTR_LIST_MAX, '\0'), value(XATTR_SIZE_MAX, '\0');
+  const ssize_t listed = flistxattr(replaced, names.data(), names.size());
+  if (listed < 0) return errno == EOPNOTSUPP;
+  fremovexattr(copy, "system.posix_acl_access");  // the directory's default
+  for (const char* name = names.data(); name < names.data() + listed;
+       name += std::strlen(name) + 1) {
+    const ssize_t length = fgetxattr(replaced, name, value.data(), value.size());
+    if (length < 0 || fsetxattr(copy, name, value.data(), length, 0) != 0) return false;
+  }
+  return true;
+}
+
+// Null if no new file could be all that the old one is.
+Result<std::unique_ptr<StagedFile>> stage_a_successor(const fs::path& path, int file) {
+  ASSIGN(auto staged, StagedFile::create(path, 0600));
+  const bool is_alike = staged->can_keep_what_it_replaces() &&
+                        inherit_ownership(file, staged->descriptor(), path) &&
+                        inherit_xattrs(file, staged->descriptor());
+  if (!is_alike) staged.reset();
+  return staged;
 }
 
 // `file` has its changing name.
@@ -67,6 +119,37 @@ Status apply_and_give_back(const fs::path& path, int file, IncomingStream& spool
   }
   return fail(status.error().code, "{}. The next `atsfs receive {}` goes on with {}",
               status.error().message, path.string(), changing_name(path).string());
+}
+
+// `held` has its changing name, so no writer can come any more. A failure leaves it as it was.
+Result<FileDescriptor> prepare_to_change(const fs::path& path, const LockedFile& held,
+                                         const struct stat& before, IncomingStream spooled) {
+  TRY(check_nobody_came(path, held.number(), before));
+  ASSIGN(FileDescriptor file, open_to_change(path, held));
+  const Status has_room = spooled.make_room_in(file.number());
+  if (has_room) return file;
+  const timespec times[] = {before.st_atim, before.st_mtim};
+  if (ftruncate(file.number(), before.st_size) == 0) futimens(file.number(), times);
+  return fail(has_room.error());
+}
+
+Status change_in_place(const fs::path& path, const LockedFile& held, const struct stat& before,
+                       IncomingStream& stream) {
+  ASSIGN(const auto spool, StagedFile::create(spool_name(path), 0600, O_RDWR));
+  ASSIGN(IncomingStream spooled, stream.spool_to(spool->descriptor()));
+  TRY(spool->commit(true, [&]() -> Status {
+    TRY(check_still_named(held.number(), path));
+    return check_nobody_came(path, held.number(), before);
+  }));
+  TRY(move_durably(path, changing_name(path)));
+  const Result<FileDescriptor> file = prepare_to_change(path, held, before, std::move(spooled));
+  if (!file) {
+    if (move_durably(changing_name(path), path)) unlink(spool_name(path).c_str());
+    return fail(file.error());
+  }
+  lseek(spool->descriptor(), 0, SEEK_SET);
+  ASSIGN(IncomingStream again, IncomingStream::open(spool->descriptor(), stream.shows_progress()));
+  return apply_and_give_back(path, file->number(), again);
 }
 
 }  // namespace
@@ -85,29 +168,47 @@ Status mark_plain_backup(int file, const StreamHeader& header) {
   return fsync(file) == 0 ? ok() : fail_with_errno(Code::io, "cannot sync the image");
 }
 
-Status update_plain_backup(const fs::path& path, int file, IncomingStream& stream) {
-  TRY(check_base(path, file, stream.header()));
-  ASSIGN(const auto spool, StagedFile::create(spool_name(path), 0600, O_RDWR));
-  ASSIGN(IncomingStream spooled, stream.spool_to(spool->descriptor()));
-  // A program that takes no lock may have come meanwhile.
-  TRY(spool->commit(true, [&]() -> Status {
-    TRY(check_still_named(file, path));
-    return check_base(path, file, stream.header());
-  }));
-  TRY(move_durably(path, changing_name(path)));
-  return apply_and_give_back(path, file, spooled);
+Status update_plain_backup(const fs::path& path, const LockedFile& file, IncomingStream& stream) {
+  struct stat before;
+  if (fstat(file.number(), &before) != 0) return fail_with_errno(Code::io, "cannot stat the image");
+  const StreamHeader& header = stream.header();
+  TRY(check_base(path, file.number(), header));
+  // Another name of it may be an earlier night, kept by `cp -al`.
+  const bool has_other_names = before.st_nlink > 1;
+  if (header.has_base() && !has_other_names) return change_in_place(path, file, before, stream);
+  ASSIGN(const auto staged, stage_a_successor(path, file.number()));
+  if (!staged && has_other_names)
+    return fail(Code::denied, "{} has other names, which would change too; run this as root",
+                path.string());
+  if (!staged) return change_in_place(path, file, before, stream);
+
+  if (header.has_base())
+    TRY(copy_sparsely(file.number(), staged->descriptor(), before.st_size,
+                      [](CopyProgress) { return ok(); }));
+  TRY(stream.apply_to(staged->descriptor()));
+  TRY(mark_plain_backup(staged->descriptor(), header));
+  unlink(spool_name(path).c_str());  // of a receive that was killed before it changed anything
+  return replace(file, *staged, path,
+                 [&] { return check_nobody_came(path, file.number(), before); });
+}
+
+Status check_nobody_is_changing(const fs::path& path) {
+  if (access(changing_name(path).c_str(), F_OK) != 0) return ok();
+  return fail(Code::busy, "another `atsfs receive` has begun to change {}; send again",
+              path.string());
 }
 
 Result<std::optional<StreamHeader>> finish_plain_backup(const fs::path& path, bool shows_progress) {
   std::error_code ignored;
   if (!fs::exists(changing_name(path), ignored)) return std::nullopt;
-  ASSIGN(const LockedFile file, hold_for_writing(changing_name(path)));
+  ASSIGN(const LockedFile held, hold_alone(changing_name(path)));
   const FileDescriptor spool(open(spool_name(path).c_str(), O_RDONLY));
   if (!spool || fs::exists(path, ignored)) {
     return fail(Code::exists, "{} is in the way, and is no whole backup; remove it",
                 changing_name(path).string());
   }
   ASSIGN(IncomingStream spooled, IncomingStream::open(spool.number(), shows_progress));
+  ASSIGN(const FileDescriptor file, open_to_change(path, held));
   TRY(apply_and_give_back(path, file.number(), spooled));
   say(stderr, "Finished receiving '{}', which had been cut off.\n", spooled.header().name);
   return spooled.header();

@@ -2,6 +2,7 @@
 
 #include "image/snapshot_reader.h"
 #include "image/snapshot_space.h"
+#include "volume/receiving.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {
@@ -66,6 +67,19 @@ Task<Result<Json>> has_snapshots(Host* host, Json) {
   co_return Json{{"is_on", host->volume()->features().has(Feature::snapshots)}};
 }
 
+Task<Result<Json>> receive(Host* host, Json request) {
+  CO_ASSIGN(const uint64_t image, field<uint64_t>(request, "inode"));
+  CO_ASSIGN(const uint64_t spool, field<uint64_t>(request, "spool"));
+  ReceiveOrder order{.image = FileId::from_inode_number(image),
+                     .spool = FileId::from_inode_number(spool),
+                     .is_repeated = field<bool>(request, "is_repeated").value_or(false)};
+  CO_ASSIGN(order.size_before, field<uint64_t>(request, "size"));
+  CO_ASSIGN(order.request.value, field<uint64_t>(request, "request"));
+  const std::shared_ptr<Volume> volume = host->volume();
+  CO_TRY(co_await receive_stream(*volume, order));
+  co_return Json::object();
+}
+
 // It changes nothing, so a fence only makes it begin again.
 Task<Result<Json>> serve(Host* host, Look look, Json request) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
@@ -81,6 +95,7 @@ Task<Result<Json>> serve(Host* host, Look look, Json request) {
 }  // namespace
 
 void add_backup_commands(Host& host) {
+  host.add_command("receive", std::bind_front(receive, &host));
   host.add_command("snapshot-feature", std::bind_front(has_snapshots, &host));
   host.add_command("snapshot-list", std::bind_front(serve, &host, list));
   host.add_command("snapshot-changes", std::bind_front(serve, &host, changes));

@@ -45,6 +45,10 @@ bool has_a_rival(const LeaseRecord& lease, const LeaseContext& context) {
   return lease.writer && !lease.background && lease.last_holder != context.host;
 }
 
+bool has_a_draft(const std::shared_ptr<Content>& content) {
+  return content && content->map()->epochs().has_a_draft();
+}
+
 // Holds for the workers what each of their requests would hold on the core.
 Task<> lend(std::shared_ptr<Image>, std::shared_ptr<Content>, std::shared_ptr<Shortcut> shortcut,
             std::optional<Pass> pass, std::optional<RangeLock::Ticket> share) {
@@ -84,7 +88,8 @@ std::optional<Pass> Image::try_read() {
 }
 
 std::optional<Pass> Image::try_change(const User& user) {
-  if (!user.has_changed || !user.is_clear || !content()->is_touched() || !session_.is_confirmed()) {
+  if (!user.has_changed || !user.is_clear || !content()->is_touched() || !session_.is_confirmed() ||
+      has_a_draft(content())) {
     return std::nullopt;
   }
   return lease_holder_.admit(&Admits::changes, Admission::Counts::as_a_change);
@@ -93,7 +98,7 @@ std::optional<Pass> Image::try_change(const User& user) {
 std::shared_ptr<Shortcut> Image::shortcut(const User& user) {
   if (session_.device().workers() == 0 || !session_.fencing().allows_workers() || user.is_suspended)
     return nullptr;
-  if (refuses_reads(user)) return nullptr;
+  if (refuses_reads(user) || has_a_draft(content())) return nullptr;
   std::optional<Pass> pass = user.token.has_changed ? try_change(user) : std::nullopt;
   const auto reach = pass ? Shortcut::Reach::reads_and_writes : Shortcut::Reach::reads;
   if (!pass) pass = try_read();
@@ -248,6 +253,12 @@ Task<Status> Image::ready_tickets(User& user, bool keeps_content) {
 Task<Result<Pass>> Image::begin_change(User& user, std::optional<uint64_t> spares) {
   CO_TRY(co_await session_.confirmed());
   for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
+    // The draft of a receiver that has just been killed ends in a moment.
+    for (const Duration deadline = context_.deadline(lease_wait); has_a_draft(content());) {
+      if (context_.has_passed(deadline))
+        co_return fail(Code::busy, "`atsfs receive` is changing this file; wait for its end");
+      CO_TRY(co_await session_.sleep(look_for_a_neighbours_end));
+    }
     CO_TRY(co_await hold(user, Purpose::write, lease_wait));
     user.has_changed = true;
     if (user.token.is_guests) user.amend([](Token& next) { next.has_written = true; });
@@ -262,6 +273,7 @@ Task<Result<Pass>> Image::begin_change(User& user, std::optional<uint64_t> spare
     if (!pass) continue;
     watch_for_successor();
     if (!(*pass)->is_touched()) CO_TRY(co_await (*pass)->touch());
+    if (has_a_draft(content())) continue;
     if (user.is_clear || keeps_content) co_return std::move(*pass);
   }
   co_return fail(lease_is_changing());

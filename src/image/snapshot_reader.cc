@@ -15,9 +15,6 @@ constexpr int attempts_at_damage = 3;
 // Its own image must count as a neighbour, or a backup would fill the queue ahead of that guest.
 FileIndex as_a_neighbour(FileIndex file) { return {~file.value}; }
 
-// While nobody writes it, the image is as good as a snapshot.
-SnapshotId image_at_rest(FileId file) { return {file, last_epoch}; }
-
 Result<SnapshotRow> row_of(SnapshotView& view, SnapshotId id) {
   if (id == image_at_rest(id.file)) return SnapshotRow{id.epoch, view.root().size};
   for (const SnapshotRow& row : view.table().snapshots) {

@@ -65,6 +65,9 @@ class SnapshotReader {
   Semaphore loading_, checking_;
 };
 
+// While nobody writes it, the image is as good as a snapshot.
+inline SnapshotId image_at_rest(FileId file) { return {file, last_epoch}; }
+
 // As stat(2) shows a snapshot: with its image's owner and mode.
 Attributes attributes_of(const SnapshotView& view, const SnapshotRow& row);
 

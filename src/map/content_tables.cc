@@ -30,7 +30,8 @@ Task<Result<RangeLock::Ticket>> Content::lock_for_a_write(uint64_t offset, Buffe
 
 // Beyond the end there is nothing to lose.
 bool Content::may_have_tables(uint64_t begin, uint64_t end) const {
-  return tables_.may_be_in(begin, end) && begin < root().size && guard("qcow2_table_is_compared");
+  return tables_.may_be_in(begin, end) && begin < root().size && !map_->epochs().has_a_draft() &&
+         guard("qcow2_table_is_compared");
 }
 
 Task<Status> Content::write_over_tables(Block block, uint64_t offset, Buffers from) {

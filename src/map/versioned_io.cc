@@ -28,7 +28,9 @@ Task<Status> VersionedIo::read(Epoch viewer, uint64_t offset, Buffers into) {
   const LogicalBlock logical = block_at(offset);
   if (!map_.is_loaded(logical)) CO_TRY(co_await map_.fetch(logical));
   const PageRun pages = PageRun::around(offset, total_bytes(into));
-  auto sources = map_.loaded_sources(Sight::of(epochs_.table(), viewer), logical, pages);
+  const Sight sight =
+      viewer == last_epoch ? epochs_.images_sight() : Sight::of(epochs_.table(), viewer);
+  auto sources = map_.loaded_sources(sight, logical, pages);
   auto read = [this](Block block, uint64_t at, Buffers part) { return io_.read(block, at, part); };
   co_return co_await read_scattered(context_.session.runtime(), std::move(sources), offset, into,
                                     read);
@@ -201,7 +203,9 @@ Task<Status> VersionedIo::write_first(uint64_t offset, Buffers from) {
   Status status = co_await reads.join();
   if (const uint64_t begin = offset - head.size(); status) {
     // A write that makes the file longer waits for the record of its size in any case.
-    const Buffers copy = end <= map_.root().size ? promise(reservation, begin, whole) : Buffers();
+    // A peer reads what is promised, whatever its epoch.
+    const bool may_promise = end <= map_.root().size && !epochs_.has_a_draft();
+    const Buffers copy = may_promise ? promise(reservation, begin, whole) : Buffers();
     status = co_await io_.write(target.entry.block(), begin, copy.empty() ? whole : copy);
   }
   co_return co_await finish(reservation, status);

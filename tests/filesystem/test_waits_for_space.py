@@ -110,12 +110,12 @@ def test_a_socket_serves_reads_behind_more_waiting_writes_than_it_has_memory_for
 
 
 def test_a_receive_outlasts_a_wait_for_space(cast):
-    """It locks its image as a guest does, so its writes are interrupted too."""
     lab, image = small_lab(cast, region_size="256M")  # so that the peer has room for the whole copy
     host, peer = lab.hosts
     image.write_bytes(pattern("image", 16 * MiB + MiB // 2))
     stream, copy = send(take(image, "a")), host.mount / "copy"
     copy.touch()
+    take(copy, "empty")  # so that the writes starve, and not its table
     with subprocess.Popen([program("atsfs"), "receive", copy], stdin=subprocess.PIPE) as receiver:
         try:
             receiver.stdin.write(stream[:-1])
@@ -125,7 +125,10 @@ def test_a_receive_outlasts_a_wait_for_space(cast):
             starve(cast, lab)
             receiver.stdin.write(stream[-1:])
             receiver.stdin.close()
-            wait_until(lambda: "no free block is at hand" in host.log_text(), "a write to be interrupted", 120)
+            wait_until(lambda: lab.json("inspect", lab.url, "snapshots", "/copy")["records"][0]["fields"]["branches"],
+                       "its draft to begin", 120)
+            with pytest.raises(subprocess.TimeoutExpired):
+                receiver.wait(3)
         finally:
             peer.resume()
     assert receiver.returncode == 0 and copy.read_bytes() == image.read_bytes()

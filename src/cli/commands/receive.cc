@@ -1,7 +1,11 @@
 // No byte of an image changes before all of the stream has been verified. A new image has no name
-// until it is whole. For one that exists, the stream is first kept in a file beside it.
+// until it is whole. For one that exists, the stream is first kept in a file beside it. On a volume
+// the daemon applies that: see volume/receiving.h.
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <thread>
 
 #include "cli/command.h"
 #include "cli/file_holds.h"
@@ -16,6 +20,9 @@ namespace atsfs::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr int most_attempts = 100;
+constexpr Duration gap_between_attempts = 200ms;
 
 struct Options {
   std::string image;
@@ -32,24 +39,24 @@ Status receive_new_image(const fs::path& path, IncomingStream& stream) {
     return fail(Code::not_found, "there is no {}, and the stream has only what changed since '{}'",
                 path.string(), header.base_name);
   }
+  TRY(check_nobody_is_changing(path));
   ASSIGN(const auto staged, StagedFile::create(path, header.mode | 0600));
   const int file = staged->descriptor();
   const bool is_on_a_volume = find_mount(path.parent_path()).has_value();
   if (is_on_a_volume) TRY(require_snapshots(path.parent_path()));
   TRY(stream.apply_to(file));
   TRY(is_on_a_volume ? take_snapshot(path, file, header) : mark_plain_backup(file, header));
-  return staged->commit(false, [] { return ok(); });
+  return staged->commit(false, [&] { return check_nobody_is_changing(path); });
 }
 
-// Returns the stream's base, if it has one.
-Result<std::optional<ListedSnapshot>> check_fits(const std::string& image,
-                                                 const StreamHeader& header) {
+// Only to fail early, and to say more than the daemon can.
+Status check_fits(const std::string& image, const StreamHeader& header) {
   ASSIGN(const std::vector<ListedSnapshot> snapshots, list_snapshots(image));
   if (std::ranges::count(snapshots, header.name, &ListedSnapshot::name) > 0)
     return fail(Code::exists, "{}@{} exists already", image, header.name);
   if (snapshots.size() >= max_snapshots)
     return fail(Code::too_large, "{} has too many snapshots; delete one", image);
-  if (!header.has_base()) return std::nullopt;
+  if (!header.has_base()) return ok();
   const auto base = std::ranges::find(snapshots, header.base_identity,
                                       [](const ListedSnapshot& one) { return one.id.identity; });
   if (base == snapshots.end()) {
@@ -59,31 +66,40 @@ Result<std::optional<ListedSnapshot>> check_fits(const std::string& image,
                 header.base_name, image);
   }
   ASSIGN(const bool has_changed, has_image_changed_since(*base));
-  if (!has_changed) return *base;
+  if (!has_changed) return ok();
   return fail(Code::invalid,
               "{} has changed since the stream's base. `atsfs snapshot rollback {}` undoes that",
               image, base->path());
 }
 
-Status update_on_a_volume(const fs::path& path, LockedFile file, IncomingStream& stream) {
+Status update_on_a_volume(const fs::path& path, const LockedFile& file, IncomingStream& stream) {
   TRY(require_snapshots(path));
   TRY(check_fits(path, stream.header()));
   ASSIGN(const auto spool, StagedFile::create(path, 0600, O_RDWR));
-  ASSIGN(IncomingStream spooled, stream.spool_to(spool->descriptor()));
-  // A program that takes no lock may have come meanwhile.
+  TRY(stream.spool_to(spool->descriptor()));
   TRY(check_still_named(file.number(), path));
-  ASSIGN(const std::optional<ListedSnapshot> base, check_fits(path, stream.header()));
-  Status status = spooled.apply_to(file.number());
-  if (status) status = take_snapshot(path, file.number(), stream.header());
-  if (status) return ok();
-  file = {};
-  const bool is_undone = base && roll_back_to({path, base->name});
-  return fail(status.error().code, "{}. {} is {}", status.error().message, path.string(),
-              is_undone ? "as it was" : "left half done, but its snapshots are whole");
+  // The first sync shows that no fence lies between the two openings.
+  struct stat image, kept;
+  if (fsync(file.number()) != 0 || fsync(spool->descriptor()) != 0 ||
+      fstat(file.number(), &image) != 0 || fstat(spool->descriptor(), &kept) != 0) {
+    return fail_with_errno(Code::io, "cannot hold {}, so nothing was received", path.string());
+  }
+  const Json order{{"command", "receive"},
+                   {"inode", image.st_ino},
+                   {"size", image.st_size},
+                   {"spool", kept.st_ino}};
+  for (int attempt = 1;; ++attempt) {
+    const Result<Json> answer = call_through_fences(path.parent_path(), order);
+    if (answer) return ok();
+    if (answer.error().code != Code::interrupted || attempt == most_attempts)
+      return fail(answer.error().code, "{}: {}", path.string(), answer.error().message);
+    std::this_thread::sleep_for(gap_between_attempts);
+  }
 }
 
 Result<int> run(const Options& options) {
   if (isatty(STDIN_FILENO)) return fail(Code::invalid, "pipe a stream from `atsfs send` to this");
+  if (options.image.empty()) return fail(Code::invalid, "the image's name is empty");
   std::error_code error;
   const fs::path path = fs::weakly_canonical(fs::absolute(options.image, error), error);
   if (error) return fail(Code::io, "cannot follow {}: {}", options.image, error.message());
@@ -100,9 +116,9 @@ Result<int> run(const Options& options) {
   }
   if (!fs::is_regular_file(path, error))
     return fail(Code::invalid, "{} is not a file", path.string());
-  ASSIGN(LockedFile file, hold_for_writing(path));
-  TRY(is_on_atsfs(file.number()) ? update_on_a_volume(path, std::move(file), stream)
-                                 : update_plain_backup(path, file.number(), stream));
+  ASSIGN(const LockedFile file, hold_alone(path));
+  TRY(is_on_atsfs(file.number()) ? update_on_a_volume(path, file, stream)
+                                 : update_plain_backup(path, file, stream));
   return 0;
 }
 

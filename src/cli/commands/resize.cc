@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "cli/command.h"
+#include "cli/file_holds.h"
 #include "cli/snapshot_calls.h"
 #include "machine/control.h"
 
@@ -11,10 +12,40 @@ struct Options {
   std::string image, size;
 };
 
-bool is_qcow2(const std::string& image) {
-  std::string magic(4, '\0');
-  std::ifstream(image, std::ios::binary).read(magic.data(), std::ssize(magic));
-  return magic == "QFI\xfb";
+struct Signature {
+  std::string_view format, magic;
+  std::streamoff offset = 0;  // from the end, if it is negative
+};
+
+// These keep their disk's size inside them.
+constexpr Signature signatures[] = {{"qcow2", "QFI\xfb"},
+                                    {"QED", {"QED\0", 4}},
+                                    {"VMDK", "KDMV"},
+                                    {"VMDK", "COWD"},
+                                    {"VMDK", "# Disk DescriptorFile"},
+                                    {"VHDX", "vhdxfile"},
+                                    {"VHD", "conectix"},
+                                    {"VHD", "conectix", -512},
+                                    {"VDI", "\x7f\x10\xda\xbe", 64},
+                                    {"Parallels", "WithoutFreeSpace"},
+                                    {"Parallels", "WithouFreSpacExt"}};
+
+// Only a new opening is sure to know of a growth that another host's writer has made.
+Result<uint64_t> size_of_raw_image(const std::string& image) {
+  std::ifstream file(image, std::ios::binary | std::ios::ate);
+  const std::streamoff size = file.tellg();
+  for (const auto& [format, magic, offset] : signatures) {
+    const std::streamoff begin = offset < 0 ? size + offset : offset;
+    if (begin < 0 || begin + std::ssize(magic) > size) continue;
+    std::string found(magic.size(), '\0');
+    if (file.seekg(begin).read(found.data(), std::ssize(found)) && found == magic) {
+      return fail(Code::invalid,
+                  "{} is {}; use `virsh blockresize` while its guest runs, or `qemu-img resize`",
+                  image, format);
+    }
+  }
+  if (!file) return fail_with_errno(Code::io, "cannot read {}", image);
+  return size;
 }
 
 // The daemon is given the whole size, so that a request that is repeated adds nothing.
@@ -22,18 +53,18 @@ Result<int> run(const Options& options) {
   TRY(file_at(options.image));
   const bool is_relative = options.size.starts_with('+');
   ASSIGN(const uint64_t given, parse_size(options.size.substr(is_relative)));
-  std::error_code error;
-  const uint64_t before = std::filesystem::file_size(options.image, error);
-  if (error) return fail(Code::io, "{}: {}", options.image, error.message());
+  ASSIGN(const LockedFile turn, hold_for_resizing(options.image));
+  ASSIGN(const uint64_t before, size_of_raw_image(options.image));
   const uint64_t size = is_relative ? before + std::min(given, max_file_bytes) : given;
   if (size % sector_bytes != 0)
     return fail(Code::invalid, "a disk's size is a multiple of 512, and {} is not", size);
-  if (is_qcow2(options.image)) {
-    return fail(Code::invalid,
-                "{} is qcow2; use `virsh blockresize` while its guest runs, or `qemu-img resize`",
-                options.image);
-  }
   TRY(resize_image(options.image, size));
+  if (flock all{.l_type = F_UNLCK}; is_relative && fcntl(turn.number(), F_OFD_SETLK, &all) != 0) {
+    return fail(Code::io,
+                "{} has {} now, but this host was fenced meanwhile, so another resize may have "
+                "added the same bytes",
+                options.image, format_size(size));
+  }
   say("{} has {} now. A guest on a socket is told; any other needs `virsh blockresize`.\n",
       options.image, format_size(size));
   return 0;
