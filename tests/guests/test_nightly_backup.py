@@ -83,5 +83,9 @@ def test_an_operator_backs_up_and_restores_as_the_guide_says(make_lab):
         roll_back, copy_back = blocks_under("Restore")
         follow(roll_back)
         assert wait_until(lambda: said("found"), "the guest to boot again", 300) == [count_in(backup)]
+        count = count_in(backup)
         follow(copy_back)
-        run("cmp", backup, image.with_name("web-restored.raw"))
+        run("cmp", backup, f"{image}@nightly-0")
+        assert count_in(backup) == count
+        wait_for_a_write()
+        assert said("found")[-1] == count
