@@ -44,16 +44,27 @@ class Site:
 
 
 @either_stream
-def test_nobody_sees_or_joins_a_receive_that_is_half_done(make_lab, base):
+def test_nobody_sees_a_receive_that_is_half_done(make_lab, base):
     site = Site(make_lab)
     with site.halfway(base, count=1) as receiver:
         assert content(site.seen) == site.old
         assert content(site.copy) == site.old
-        assert "receive" in atsfs("resize", site.seen, "1G", check=False).stderr
         site.lab.san.clear()
         assert receiver.outcome() == (0, "")
     site.has(site.new, "old", "new")
     site.check()
+
+
+def test_a_resize_is_refused_or_comes_after(make_lab):
+    site = Site(make_lab)
+    with site.halfway() as receiver:
+        site.lab.san.fault("slow", host=site.host.name, op="write", delay="200ms")
+        with subprocess.Popen([site.peer.program, "resize", site.seen, str(SIZE + MiB)]) as resize:
+            site.lab.san.clear(1)
+        site.lab.san.clear()
+        assert receiver.outcome() == (0, "")
+    assert content(f"{site.seen}@new") == site.new
+    assert content(site.seen) == site.new + bytes(MiB if resize.returncode == 0 else 0)
 
 
 @either_stream
