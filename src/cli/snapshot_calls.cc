@@ -13,6 +13,7 @@ namespace atsfs::cli {
 namespace {
 
 constexpr Duration wait_for_a_rejoin = 60s, gap_between_attempts = 100ms;
+constexpr size_t aims_per_request = 256;  // which a daemon's longest request can hold
 
 Result<uint64_t> inode_at(const std::filesystem::path& path) {
   struct stat status;
@@ -23,10 +24,16 @@ Result<uint64_t> inode_at(const std::filesystem::path& path) {
   return status.st_ino;
 }
 
+// See daemon/aims.h.
+Result<Json> ask_for_an_aim(const std::filesystem::path& path, Json request) {
+  request["wants_aim"] = true;
+  return call_through_fences(path, std::move(request));
+}
+
 Status call_about(const SnapshotPath& snapshot, const char* command) {
   ASSIGN(const uint64_t inode, inode_at(snapshot.image));
-  TRY(call_through_fences(snapshot.image,
-                          {{"command", command}, {"inode", inode}, {"name", snapshot.name}}));
+  TRY(call_with_an_aim(snapshot.image,
+                       {{"command", command}, {"inode", inode}, {"name", snapshot.name}}));
   return ok();
 }
 
@@ -47,6 +54,14 @@ Result<Json> call_through_fences(const std::filesystem::path& path, Json request
     }
     std::this_thread::sleep_for(gap_between_attempts);
   }
+}
+
+// A daemon that gives no aim has done the work.
+Result<Json> call_with_an_aim(const std::filesystem::path& path, Json request) {
+  ASSIGN(const Json aimed, ask_for_an_aim(path, request));
+  if (!aimed.contains("aim")) return aimed;
+  request.update(aimed);
+  return call_through_fences(path, std::move(request));
 }
 
 Result<uint64_t> image_at(const std::filesystem::path& path) {
@@ -101,8 +116,16 @@ Result<uint64_t> delete_snapshots(const std::filesystem::path& target,
   ASSIGN(const uint64_t inode, inode_at(target));
   Json request{{"command", "snapshot-delete-many"}, {"inodes", {inode}}, {"all", !name}};
   if (name) request["name"] = *name;
-  ASSIGN(const Json answer, call_through_fences(target, request));
-  return field<uint64_t>(answer, "deleted");
+  ASSIGN(const Json aimed, ask_for_an_aim(target, request));
+  if (!aimed.contains("aim")) return field<uint64_t>(aimed, "deleted");
+  ASSIGN(const auto aims, field<std::vector<Json>>(aimed, "aim"));
+  for (size_t count = 1; count <= aims.size(); ++count) {
+    request["aim"].push_back(aims[count - 1]);
+    if (count % aims_per_request != 0 && count != aims.size()) continue;
+    TRY(call_through_fences(target, request));
+    request.erase("aim");
+  }
+  return aims.size();
 }
 
 Status roll_back_to(const SnapshotPath& snapshot) {

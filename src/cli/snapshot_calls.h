@@ -17,6 +17,8 @@ struct SnapshotPath {
 };
 
 Result<Json> call_through_fences(const std::filesystem::path& path, Json request);
+// For a command that must not act on a later bearer of a name. See daemon/aims.h.
+Result<Json> call_with_an_aim(const std::filesystem::path& path, Json request);
 
 // IMAGE@NAME, cut at the last @.
 Result<SnapshotPath> parse_snapshot_path(const std::string& text);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "daemon/aims.h"
 #include "guest/cap_watch.h"
 #include "volume/clones.h"
 
@@ -25,19 +26,35 @@ Result<CloneOrder> order_of(const Json& request) {
   return order;
 }
 
-// The time, to the nanosecond, tells this command's clone from another's of the same name.
-Task<Result<bool>> was_made_before(Volume& volume, const CloneOrder& order) {
+// It moves when a name there is removed or changed.
+Task<Result<int64_t>> mark_of(Volume& volume, FileId directory) {
+  CO_ASSIGN(const Attributes found, co_await volume.attributes(directory));
+  co_return found.changed.time_since_epoch().count();
+}
+
+// The time, to the nanosecond, tells this command's clone from another's of the same name. Without
+// that, one may have been made, and then written, moved or deleted.
+Task<Result<bool>> was_made_before(Volume& volume, const CloneOrder& order, const Json& request) {
   const Result<Attributes> found = co_await volume.lookup(order.directory, order.name);
-  if (failed_with(found, Code::not_found)) co_return false;
-  CO_TRY(found);
-  co_return found->modified == order.modified;
+  if (found && found->modified == order.modified) co_return true;
+  if (!failed_with(found, Code::not_found)) CO_TRY(found);
+  CO_ASSIGN(const int64_t mark, co_await mark_of(volume, order.directory));
+  if (found || field<int64_t>(request, "mark") != mark) co_return fail(cut_off_in_doubt());
+  co_return false;
 }
 
 Task<Result<Json>> clone(Host* host, Json request) {
-  CO_ASSIGN(const CloneOrder order, order_of(request));
+  CO_ASSIGN(CloneOrder order, order_of(request));
   const std::shared_ptr<Volume> volume = host->volume();
-  if (field<bool>(request, "is_repeated").value_or(false)) {
-    CO_ASSIGN(const bool is_done, co_await was_made_before(*volume, order));
+  CO_ASSIGN(const Aim aim,
+            co_await aim_of(request, volume->snapshots(), order.image, order.snapshot));
+  if (wants_aim(request)) {
+    CO_ASSIGN(const int64_t mark, co_await mark_of(*volume, order.directory));
+    co_return Json{{"aim", aim}, {"mark", mark}};
+  }
+  order.meant = aim.snapshot;
+  if (is_repeated(request)) {
+    CO_ASSIGN(const bool is_done, co_await was_made_before(*volume, order, request));
     if (is_done) co_await volume->finish_name_change(order.directory, order.name);
     if (is_done) co_return Json::object();
   }

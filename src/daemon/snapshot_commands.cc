@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "daemon/aims.h"
 #include "volume/flattening.h"
 #include "volume/snapshots.h"
 
@@ -15,9 +16,10 @@ Result<std::vector<FileId>> targets_of(const Json& request) {
   return targets;
 }
 
-SnapshotCall call_of(const Json& request) {
+SnapshotCall call_of(Host* host, const Json& request) {
   SnapshotCall call{.request = {field<uint64_t>(request, "request").value_or(0)},
-                    .is_repeated = field<bool>(request, "is_repeated").value_or(false)};
+                    .is_repeated = is_repeated(request),
+                    .lock_tables = std::bind_front(&Host::locks, host)};
   if (const auto identity = field<uint64_t>(request, "identity")) call.identity = {*identity};
   return call;
 }
@@ -26,44 +28,56 @@ Task<Result<Json>> create(Host* host, Json request) {
   CO_ASSIGN(std::vector<FileId> targets, targets_of(request));
   CO_ASSIGN(const std::string name, field<std::string>(request, "name"));
   const std::shared_ptr<Volume> volume = host->volume();
-  CO_TRY(co_await volume->snapshots().create(std::move(targets), name, call_of(request)));
+  CO_TRY(co_await volume->snapshots().create(std::move(targets), name, call_of(host, request)));
   spdlog::info("took snapshot '{}' of inodes {}", name, request["inodes"].dump());
   co_return Json::object();
 }
 
-Task<Result<Json>> remove(Host* host, Json request) {
+using AimedChange = Task<Status> (Snapshots::*)(Aim, SnapshotCall);
+
+Task<Result<Json>> change_one(Host* host, Json request, AimedChange change, const char* verb) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
   CO_ASSIGN(const std::string name, field<std::string>(request, "name"));
   const std::shared_ptr<Volume> volume = host->volume();
-  CO_TRY(co_await volume->snapshots().remove(FileId::from_inode_number(inode), name,
-                                             call_of(request)));
-  spdlog::info("deleted snapshot '{}' of inode {}", name, inode);
+  Snapshots& snapshots = volume->snapshots();
+  CO_ASSIGN(const Aim aim,
+            co_await aim_of(request, snapshots, FileId::from_inode_number(inode), name));
+  if (wants_aim(request)) co_return Json{{"aim", aim}};
+  CO_TRY(co_await (snapshots.*change)(aim, call_of(host, request)));
+  spdlog::info("{} snapshot '{}' of inode {}", verb, name, inode);
   co_return Json::object();
 }
 
+Task<Result<Json>> remove(Host* host, Json request) {
+  return change_one(host, std::move(request), &Snapshots::remove, "deleted");
+}
+
+Task<Result<Json>> roll_back(Host* host, Json request) {
+  return change_one(host, std::move(request), &Snapshots::roll_back, "rolled back to");
+}
+
 // With "all", whatever their names.
-Task<Result<Json>> remove_many(Host* host, Json request) {
+Task<Result<std::vector<Aim>>> aims_of(const Json& request, Snapshots& snapshots) {
+  if (request.contains("aim")) co_return field<std::vector<Aim>>(request, "aim");
+  if (is_repeated(request) && !wants_aim(request)) co_return fail(cut_off_in_doubt());
   CO_ASSIGN(std::vector<FileId> targets, targets_of(request));
   std::optional<std::string> name;
   if (!field<bool>(request, "all").value_or(false)) {
     CO_ASSIGN(name, field<std::string>(request, "name"));
   }
-  const std::shared_ptr<Volume> volume = host->volume();
-  CO_ASSIGN(const size_t count,
-            co_await volume->snapshots().remove_from_all(std::move(targets), name));
-  if (name && count == 0 && !call_of(request).is_repeated)
+  CO_ASSIGN(const auto aims, co_await snapshots.aim_at_all(std::move(targets), name));
+  if (name && aims.empty())
     co_return fail(Code::not_found, "no file there has a snapshot '{}'", *name);
-  spdlog::info("deleted {} snapshots of inodes {}", count, request["inodes"].dump());
-  co_return Json{{"deleted", count}};
+  co_return aims;
 }
 
-Task<Result<Json>> roll_back(Host* host, Json request) {
-  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
-  CO_ASSIGN(const std::string name, field<std::string>(request, "name"));
+Task<Result<Json>> remove_many(Host* host, Json request) {
   const std::shared_ptr<Volume> volume = host->volume();
-  CO_TRY(co_await volume->snapshots().roll_back(FileId::from_inode_number(inode), name));
-  spdlog::info("rolled inode {} back to snapshot '{}'", inode, name);
-  co_return Json::object();
+  CO_ASSIGN(const std::vector<Aim> aims, co_await aims_of(request, volume->snapshots()));
+  if (wants_aim(request)) co_return Json{{"aim", aims}};
+  CO_TRY(co_await volume->snapshots().remove_all(aims, call_of(host, request)));
+  spdlog::info("deleted {} snapshots of inodes {}", aims.size(), request["inodes"].dump());
+  co_return Json{{"deleted", aims.size()}};
 }
 
 Task<Result<Json>> resize(Host* host, Json request) {

@@ -52,6 +52,7 @@ class FuseService final : public Service {
 
   void list_inherited_files(std::vector<InheritedFile>& inherited_files) override {
     filesystem_->files.list_inherited_files(inherited_files);
+    filesystem_->snapshot_holds.list_inherited_files(inherited_files);
   }
 
   Task<Status> start() override {
@@ -100,12 +101,14 @@ class FuseService final : public Service {
     co_await readers_->join();
     (void)co_await requests_.join();
     filesystem_->snapshot_nodes.drop_readers();
+    filesystem_->snapshot_holds.leave_the_volume();
     co_await filesystem_->files.close_all();
   }
 
   void note_fence() override {
     filesystem_->files.note_fence();
     filesystem_->snapshot_nodes.drop_readers();
+    filesystem_->snapshot_holds.leave_the_volume();
   }
   void list_guests_handles(FileId file, std::vector<Handle*>& handles) override {
     filesystem_->files.list_guests_handles(file, handles);
@@ -203,6 +206,7 @@ class FuseService final : public Service {
     while (!connection_->stopping) {
       co_await stop_requested_.wait_for(gap_between_tendings);
       if (!connection_->stopping) co_await tend_leaseless_locks(filesystem_->files);
+      if (!connection_->stopping) co_await filesystem_->snapshot_holds.tend();
     }
   }
 

@@ -73,8 +73,11 @@ Task<Status> lookup(Request request, fuse_ino_t parent, std::string name) {
   if (step) request.arrived = step->sent;
   const Result<Attributes> found = co_await volume->lookup(file_id(parent), name, request.caller(),
                                                            step ? &step->ahead : nullptr);
-  if (failed_with(found, Code::not_found))
-    co_return co_await look_up_snapshot(request, *volume, file_id(parent), name);
+  // IMAGE@NAME may be longer than a file's name.
+  if (failed_with(found, Code::not_found) || failed_with(found, Code::name_too_long)) {
+    const Status answered = co_await look_up_snapshot(request, *volume, file_id(parent), name);
+    if (!failed_with(answered, Code::not_found)) co_return answered;
+  }
   CO_ASSIGN(const Attributes attributes, found);
   request.filesystem.failures.remember(attributes.id, file_id(parent), name);
   co_return request.reply_entry(attributes);

@@ -24,6 +24,7 @@
 #include "fuse/read_answers.h"
 #include "fuse/size_refresher.h"
 #include "fuse/snapshot_files.h"
+#include "fuse/snapshot_holds.h"
 #include "fuse/walks.h"
 #include "machine/programs.h"
 #include "restart/page_expiry.h"
@@ -53,6 +54,7 @@ struct Filesystem {
   OpenFiles files;
   Nodes nodes;
   SnapshotNodes snapshot_nodes{kept};
+  SnapshotHolds snapshot_holds{host, kept};
   AdmittedWrites admitted_writes{nodes};
   Notices notices{host.loop()};
   PageExpiry* page_expiry = nullptr;  // the KeptMount's

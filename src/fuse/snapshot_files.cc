@@ -56,6 +56,8 @@ class SnapshotRequest {
     Status status = co_await serve_once();
     if (failed_with(status, Code::fenced)) status = co_await serve_once();  // after the rejoin
     if (status) co_return;
+    co_await filesystem_.snapshot_holds.drop(
+        request_.id);  // of an open that an earlier daemon began
     filesystem_.failures.report(status.error(), snapshot_.file);
     (void)co_await answer(to_errno(status.error().code));
   }
@@ -72,8 +74,7 @@ class SnapshotRequest {
       case FUSE_LSEEK:
         return seek();
       case FUSE_RELEASE:
-        nodes_.drop_reader(request_.inode);
-        return answer(0);
+        return release();
       case FUSE_FLUSH:
       case FUSE_FSYNC:
         return answer(0);
@@ -82,7 +83,7 @@ class SnapshotRequest {
         return answer_with(fuse_lk_out{{.type = F_UNLCK}});
       case FUSE_SETLK:
       case FUSE_SETLKW:
-        return answer(body<fuse_lk_in>().lk.type == F_WRLCK ? ENOLCK : 0);
+        return lock();
       case FUSE_GETXATTR:
         return get_xattr();
       case FUSE_LISTXATTR:
@@ -111,7 +112,36 @@ class SnapshotRequest {
     if (body<fuse_open_in>().flags & (O_ACCMODE | O_TRUNC)) co_return co_await answer(EROFS);
     CO_ASSIGN(const Attributes found, co_await find_attributes());
     CO_TRY(request_.caller().check_access(found.ownership, found.kind, right_to_read));
-    co_return co_await answer_with(fuse_open_out{.open_flags = FOPEN_DIRECT_IO});
+    const Program program = co_await request_.identify_caller(O_RDONLY);
+    if (runs_a_guest(program)) CO_TRY(co_await hold(request_.id));
+    co_return co_await answer_with(fuse_open_out{.fh = request_.id, .open_flags = FOPEN_DIRECT_IO});
+  }
+
+  // A backup must be able to read from a full or damaged array, so then the hold is entered later.
+  Task<Status> hold(uint64_t opening) {
+    Status held = co_await filesystem_.snapshot_holds.add(opening, snapshot_, request_.header.uid);
+    if (!failed_with(held, Code::busy) && !failed_with(held, Code::too_large)) {
+      const Result<Attributes> found = co_await find_attributes();
+      held = found ? ok() : fail(found.error());
+    }
+    if (!held) co_await filesystem_.snapshot_holds.drop(opening);
+    co_return held;
+  }
+
+  Task<Status> lock() {
+    const auto& wanted = body<fuse_lk_in>();
+    const bool forbids_writers = wanted.lk.type == F_RDLCK &&
+                                 ByteRange{wanted.lk.start, wanted.lk.end} == qemu_forbids_writers;
+    // An older daemon gave every opening the handle 0.
+    if (forbids_writers && wanted.fh != 0 && !filesystem_.snapshot_holds.has(wanted.fh))
+      CO_TRY(co_await hold(wanted.fh));
+    co_return co_await answer(wanted.lk.type == F_WRLCK ? ENOLCK : 0);
+  }
+
+  Task<Status> release() {
+    nodes_.drop_reader(request_.inode);
+    co_await filesystem_.snapshot_holds.drop(body<fuse_release_in>().fh);
+    co_return co_await answer(0);
   }
 
   Task<Status> read() {

@@ -1,8 +1,8 @@
 // IMAGE@NAME: a snapshot as a read-only file. libfuse never sees a request for one.
 //
 // A node stands for one SnapshotId for good, so a snapshot that is made again is another inode to
-// the kernel. That is all there is to keep: an opening has no state, since nothing can conflict
-// with it. So it outlasts a restart, and goes on in the next incarnation after a fence.
+// the kernel. An opening has no state but its hold, if any (snapshot_holds.h).
+// So it outlasts a restart, and goes on in the next incarnation after a fence.
 #pragma once
 
 #include <map>

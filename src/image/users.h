@@ -19,6 +19,7 @@ struct User {
   bool has_changed = false;   // which holds the writer lease
   bool is_suspended = false;  // it is from an earlier one, and witnesses nothing until its verdict
   bool has_lost_its_file = false;  // to an unlink elsewhere, so it stays suspended
+  bool is_removing = false;        // it may take the file's name at any moment: no snapshot begins
 
   // See holds.h.
   bool is_clear = false;        // no ticket that its changes would outdate still counts

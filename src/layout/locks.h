@@ -22,6 +22,14 @@ inline constexpr ByteRange every_byte{0, INT64_MAX};
 // flock(2) never meets fcntl(2), so it locks a byte that no range of theirs reaches or adjoins.
 inline constexpr ByteRange flock_byte{every_byte.last + 2, every_byte.last + 2};
 
+// With Feature::clones. Whoever needs the snapshot of that epoch to stay shares this byte of its
+// image, and a deletion has it alone.
+constexpr ByteRange snapshot_byte(uint32_t epoch) {
+  const uint64_t byte = flock_byte.last + 2 + epoch;
+  return {byte, byte};
+}
+inline constexpr ByteRange snapshot_bytes{snapshot_byte(0).first, snapshot_byte(UINT32_MAX).last};
+
 struct LockedRange {
   ByteRange range;
   bool exclusive = false;
@@ -64,8 +72,10 @@ struct LockRecord {
     };
     auto is_entry = [&](const LockEntry& entry) {
       const ByteRange range = entry.lock.range;
-      return (range == flock_byte ||
-              (range.first <= range.last && range.last <= every_byte.last)) &&
+      auto is_within = [&](ByteRange all) {
+        return all.first <= range.first && range.first <= range.last && range.last <= all.last;
+      };
+      return (is_within(every_byte) || is_within(flock_byte) || is_within(snapshot_bytes)) &&
              size_t(std::bit_width(entry.hosts)) <= hosts.size();
     };
     return hosts.size() <= max_locking_hosts && std::ranges::all_of(hosts, is_host) &&

@@ -26,8 +26,8 @@ struct SnapshotRequest {
   std::string message;        // of a failure
   Incarnation holder;         // only this one may take it,
   Tenure tenure;              // and only in this tenure of the first file
-  SnapshotIdentity identity;  // for `create`; 0 draws one
-  uint64_t size = 0;          // for `resize`
+  SnapshotIdentity identity;  // for `create`, where 0 draws one, and `remove`, where it is any
+  uint64_t size = 0;          // for `resize`; beside the identity of a `remove`, its epoch
 
   bool operator==(const SnapshotRequest&) const = default;
   static void fields(auto& codec, auto& self) {

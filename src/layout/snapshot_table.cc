@@ -36,6 +36,19 @@ const SnapshotRow* SnapshotTable::find(std::string_view name) const {
   return found == snapshots.end() || name.empty() ? nullptr : &*found;
 }
 
+const PastRequest* SnapshotTable::find_past(RequestId request) const {
+  const auto found = std::ranges::find(past, request, &PastRequest::request);
+  return found == past.end() || request == RequestId{} ? nullptr : &*found;
+}
+
+void SnapshotTable::trim_past() {
+  for (Bytes scratch(page_bytes - envelope_bytes); !past.empty(); past.erase(past.begin())) {
+    Encoder encoder(scratch);
+    encoder(*this);
+    if (encoder.fits() && past.size() <= max_past_requests) break;
+  }
+}
+
 bool SnapshotTable::has(SnapshotState state) const {
   return std::ranges::count(snapshots, state, &SnapshotRow::state) > 0;
 }
@@ -43,7 +56,7 @@ bool SnapshotTable::has(SnapshotState state) const {
 bool SnapshotTable::fits(size_t more_branches) const {
   Bytes scratch(page_bytes - envelope_bytes - more_branches * sizeof(Branch));
   Encoder encoder(scratch);
-  encoder(*this);
+  encoder(file, epoch, snapshots, branches);
   return snapshots.size() <= max_snapshots && encoder.fits();
 }
 

@@ -12,6 +12,7 @@
 namespace atsfs {
 
 inline constexpr size_t max_snapshots = 64;
+inline constexpr size_t max_past_requests = 64;
 inline constexpr size_t max_snapshot_name_bytes = 63;
 inline constexpr int max_clone_depth = 8;
 inline constexpr Epoch last_epoch{UINT32_MAX - 1};
@@ -52,6 +53,16 @@ struct Branch {
   static void fields(auto& codec, auto& self) { codec(self.first, self.parent); }
 };
 
+// A command that has taken effect, though no row says so: a rollback, which began that epoch, or
+// the taking of the snapshot of that epoch, which has been deleted.
+struct PastRequest {
+  RequestId request;
+  Epoch epoch;
+
+  bool operator==(const PastRequest&) const = default;
+  static void fields(auto& codec, auto& self) { codec(self.request, self.epoch); }
+};
+
 struct SnapshotTable {
   static constexpr Magic magic{'S', 'N', 'A', 'P'};
   static constexpr const char* title = "table of snapshots";
@@ -61,20 +72,25 @@ struct SnapshotTable {
   Epoch epoch;                         // the image's, when this was written
   std::vector<SnapshotRow> snapshots;  // by epoch, and all before the image's
   std::vector<Branch> branches;        // by `first`
+  std::vector<PastRequest> past{};     // with Feature::clones: the latest, in the room that is left
 
   bool operator==(const SnapshotTable&) const = default;
   static void fields(auto& codec, auto& self) {
     codec(self.file, self.epoch, self.snapshots, self.branches);
+    if (codec.rest().size() >= sizeof(uint16_t) || !self.past.empty()) codec(self.past);
   }
   bool is_valid(const Geometry& geometry) const;
 
   // Null if there is none. A closing snapshot has no name.
   const SnapshotRow* find(std::string_view name) const;
+  const PastRequest* find_past(RequestId request) const;
+  // Drops the oldest of `past` until the table fits in its page.
+  void trim_past();
   bool has(SnapshotState state) const;
   bool may_have_clones() const {
     return has(SnapshotState::clonable) || has(SnapshotState::closing);
   }
-  // Whether it fits in its page, with room to spare for so many rollbacks.
+  // Whether it fits in its page, with room to spare for so many rollbacks. `past` gives way.
   bool fits(size_t more_branches = 0) const;
 };
 

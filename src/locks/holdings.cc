@@ -10,7 +10,7 @@ Holdings::Holdings(std::span<const LockedRange> locks) {
   };
   std::map<uint64_t, Depth> steps;  // how the number of locks changes at each byte
   for (const auto& [range, exclusive] : locks) {
-    ATSFS_ASSERT(range.first <= range.last && range.last <= flock_byte.last);
+    ATSFS_ASSERT(range.first <= range.last && range.last <= snapshot_bytes.last);
     ++steps[range.first].all;
     --steps[range.last + 1].all;
     steps[range.first].exclusive += exclusive;

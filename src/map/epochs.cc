@@ -37,6 +37,14 @@ Task<Status> Epochs::read_table(Lane lane) {
   co_return ok();
 }
 
+Task<Result<SnapshotTable>> Epochs::read_again() {
+  HostSession& session = commons_.session;
+  CO_ASSIGN(const auto copies,
+            co_await PageCopies::read(session, root_.table_address(), 1, Lane::metadata));
+  CO_ASSIGN(auto chosen, copies.choose<SnapshotTable>(0, session.geometry(), root_.file));
+  co_return std::move(chosen.page);
+}
+
 void Epochs::review(State state) {
   Viewers viewers = Viewers::of(table_, has_origin_);
   if (pinned_) viewers.others.push_back({Sight::of(table_, *pinned_), true});
@@ -106,7 +114,10 @@ Task<Status> Epochs::write_copies(const SnapshotTable& table) {
 }
 
 Task<Status> Epochs::write(SnapshotTable next) {
-  ATSFS_ASSERT(root_.has_table && !turn_.is_free() && (is_settled_ || next == table_));
+  ATSFS_ASSERT(root_.has_table && !turn_.is_free() &&
+               (is_settled_ || next == table_ || next == in_doubt_));
+  if (!commons_.session.has(Feature::clones) && table_.past.empty()) next.past.clear();
+  next.trim_past();
   next.epoch = std::max(next.epoch, current());
   Status status = co_await write_copies(next);
   // A reader of a snapshot that has gone must start again before anything overwrites its blocks.

@@ -47,8 +47,11 @@ class Epochs {
   // Writes both copies and raises reuse_count. Only then does table() change.
   Task<Status> write(SnapshotTable next);
   // False if the disk's copies may differ from table(). A holder that finds it so must write
-  // table() again before it changes anything.
+  // table() or in_doubt() again before it changes anything.
   bool is_settled() const { return is_settled_; }
+  const std::optional<SnapshotTable>& in_doubt() const { return in_doubt_; }
+  // What a reader on another host would find now.
+  Task<Result<SnapshotTable>> read_again();
   // For a file that has index blocks and no table: writes the empty one, which nobody reads yet.
   Task<Status> write_first_table() { return write_copies(table_); }
 

@@ -11,8 +11,12 @@ constexpr uint8_t most_planes_for_a_new_epoch = max_planes - 10;
 
 Epochs& epochs_of(Content& file) { return file.map()->epochs(); }
 
-Result<SnapshotRow> find_snapshot(Content& file, const std::string& name) {
-  if (const SnapshotRow* row = epochs_of(file).table().find(name)) return *row;
+Result<SnapshotRow> find_snapshot(Content& file, const std::string& name,
+                                  std::optional<SnapshotKey> only = {}) {
+  const SnapshotRow* row = epochs_of(file).table().find(name);
+  const bool is_a_namesake = row && only && *only != SnapshotKey{row->epoch, row->identity} &&
+                             guard("command_spares_a_namesake");
+  if (row && !is_a_namesake) return *row;
   return fail(no_such_snapshot(name));
 }
 
@@ -54,8 +58,17 @@ Task<Status> seal(Content& file, SnapshotRow row) {
   co_return status;
 }
 
+void note_as_past(SnapshotTable& table, PastRequest done) {
+  std::erase_if(table.past, [&](PastRequest other) { return other.request == done.request; });
+  if (done.request != RequestId{}) table.past.push_back(done);
+}
+
+// A command that has undone its own snapshot may take it again.
+enum class Removal { undoing, deletion };
+
 // With the file's turn.
-Task<Status> remove_row(Content& file, const std::string& name) {
+Task<Status> remove_row(Content& file, const std::string& name,
+                        Removal removal = Removal::undoing) {
   CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name));
   file.map()->note_collection_due();
   CO_TRY(co_await file.publish());
@@ -67,6 +80,8 @@ Task<Status> remove_row(Content& file, const std::string& name) {
     place->state = SnapshotState::closing;
     place->name.clear();
   }
+  if (removal == Removal::deletion && guard("deleted_snapshot_is_not_taken_again"))
+    note_as_past(next, {row.request, row.epoch});
   drop_dead_branches(next);
   co_return co_await epochs_of(file).write(std::move(next));
 }
@@ -80,21 +95,33 @@ const SnapshotRow* find_made_by(Content& file, const std::string& name, RequestI
 Task<Result<bool>> settle_earlier_attempt(std::span<Content* const> files, const std::string& name,
                                           RequestId request) {
   std::vector<Content*> made;
+  size_t deleted = 0;
   for (Content* file : files) {
     if (find_made_by(*file, name, request)) made.push_back(file);
+    deleted += epochs_of(*file).table().find_past(request) != nullptr;
   }
-  if (made.empty()) co_return false;
-  const bool is_whole = made.size() == find_made_by(*made[0], name, request)->members;
-  if (is_whole || !guard("part_of_a_group_is_replaced")) co_return true;
+  if (made.empty() && deleted == 0) co_return false;
+  const size_t members =
+      made.empty() ? files.size() : find_made_by(*made[0], name, request)->members;
+  if (made.size() + deleted == members || !guard("part_of_a_group_is_replaced")) co_return true;
   reached("part_of_a_group_was_replaced");
   for (Content* file : made) CO_TRY(co_await remove_row(*file, name));
-  co_return false;
+  if (deleted == 0) co_return false;
+  co_return fail(Code::not_found, "the snapshot '{}' was deleted while it was being taken", name);
+}
+
+// Only a table that is known to be on neither copy has had no reader.
+Task<bool> may_have_been_seen(JournalledMap& map) {
+  const Result<SnapshotTable> stored = co_await map.epochs().read_again();
+  const SnapshotTable& old = map.epochs().table();
+  co_return !stored || stored->snapshots != old.snapshots || stored->branches != old.branches;
 }
 
 Status check_all_may_take(std::span<Content* const> files, const std::string& name,
                           const SnapshotOptions& options) {
   for (Content* file : files) {
-    const Status may = check_may_take(*file, name);
+    Status may = options.may_take ? options.may_take(file->root().file) : ok();
+    if (may) may = check_may_take(*file, name);
     if (may) continue;
     if (files.size() == 1 || !options.name_of) return may;
     return fail(may.error().code, "{}: {}", options.name_of(file->root().file),
@@ -112,7 +139,11 @@ Task<Status> restore_table(JournalledMap& map) {
     map.note_collection_due();
     CO_TRY(co_await JournalledMap::checkpoint({map.shared_from_this()}, Lane::metadata));
   }
-  co_return co_await epochs.write(epochs.table());
+  const std::optional<SnapshotTable>& failed = epochs.in_doubt();
+  bool is_finished = failed && failed->snapshots.size() <= epochs.table().snapshots.size() &&
+                     guard("seen_table_is_not_taken_back");
+  if (is_finished) is_finished = co_await may_have_been_seen(map);
+  co_return co_await epochs.write(is_finished ? *failed : epochs.table());
 }
 
 Task<Result<Semaphore::Permit>> take_turn_at(Content& file) {
@@ -171,9 +202,13 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   co_return sealed;
 }
 
-Task<Status> remove_snapshot(Content& file, std::string name) {
+Task<Status> remove_snapshot(Content& file, std::string name, std::optional<SnapshotKey> only) {
   CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
-  co_return co_await remove_row(file, name);
+  CO_TRY(find_snapshot(file, name, only));
+  const Status removed = co_await remove_row(file, name, Removal::deletion);
+  if (epochs_of(file).is_settled()) co_return removed;
+  co_return fail(removed.error().code, "{}. The snapshot may have been deleted",
+                 removed.error().message);
 }
 
 Task<Status> undo_snapshot(Content& file, std::string name, RequestId request) {
@@ -197,13 +232,16 @@ Task<Status> make_clonable(Content& file, std::string name) {
   co_return status;
 }
 
-Task<Status> roll_back(Content& file, std::string name) {
+Task<Status> roll_back(Content& file, std::string name, RequestId request,
+                       std::optional<SnapshotKey> only) {
   CO_ASSIGN(const Semaphore::Permit turn, co_await take_turn_at(file));
-  CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name));
+  CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name, only));
   CO_TRY(check_room_for_an_epoch(file));
   SnapshotTable next = epochs_of(file).table();
   next.epoch = epochs_of(file).current() + 1;
-  next.branches.push_back({next.epoch, row.epoch});
+  const Branch branch{next.epoch, row.epoch};
+  next.branches.push_back(branch);
+  note_as_past(next, {request, next.epoch});
   drop_dead_branches(next);
   if (!next.fits()) co_return fail(Code::too_large, "this file has too many snapshots; delete one");
 
@@ -214,8 +252,15 @@ Task<Status> roll_back(Content& file, std::string name) {
   file.map()->note_collection_due();
   CO_TRY(co_await file.publish());
   const Status written = co_await epochs_of(file).write(std::move(next));
-  if (!written) (void)co_await epochs_of(file).write(epochs_of(file).table());
-  CO_TRY(written);
+  if (!written) {
+    file.tables().forget();
+    const Status settled = co_await restore_table(*file.map());
+    if (!settled) {
+      co_return fail(failed_with(settled, Code::fenced) ? Code::fenced : Code::io,
+                     "{}. The rollback may have been made; run it again", written.error().message);
+    }
+    if (std::ranges::count(epochs_of(file).table().branches, branch) == 0) co_return written;
+  }
   // Even at the same size, this clears what an append left beyond the snapshot's end at its cut.
   co_return co_await file.truncate(row.size);
 }
@@ -233,7 +278,9 @@ Task<Result<StoredTable>> read_stored_table(HostSession& session, FileId file) {
     CO_ASSIGN(const PageCopies copies,
               co_await PageCopies::read(session, root.page.table_address(), 1, Lane::metadata));
     const auto chosen = copies.choose<SnapshotTable>(0, session.geometry(), file);
-    if (chosen) co_return StoredTable{chosen->page, copies.are_equal(0), root.page.origin};
+    if (chosen)
+      co_return StoredTable{chosen->page, copies.are_equal(0), root.page.origin, root.page.size,
+                            root.page.write_count};
     CO_TRY(co_await read_file(session, file));  // or its blocks are another file's by now
     if (is_last) co_return fail(chosen.error());
   }

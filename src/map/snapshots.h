@@ -8,12 +8,17 @@
 
 namespace atsfs {
 
+// Tells a snapshot from every other that its file has had under that name.
+using SnapshotKey = std::pair<Epoch, SnapshotIdentity>;
+
 struct SnapshotOptions {
   SnapshotIdentity identity;                   // 0 draws one for each file
   std::function<std::string(FileId)> name_of;  // for messages
+  std::function<Status(FileId)> may_take;      // asked with the table's turn, just before the cut
 };
 
-// Undoes a write of the table that may have landed. The caller has the table's turn.
+// Settles a write of the table that may have landed. A new snapshot is undone. Any other change is
+// finished if a reader may have seen it. The caller has the table's turn.
 Task<Status> restore_table(JournalledMap& map);
 
 // Returns with the table loaded, and the same on the disk.
@@ -22,7 +27,8 @@ Task<Result<Semaphore::Permit>> take_turn_at(Content& file);
 // Gives each file a snapshot of one instant, and holds up no request. If that fails for any of
 // them, it tries to remove the others'. A group is whole only if all of its `members` are listed.
 //
-// If the same request has made a whole group already, that stays. A part of one is replaced.
+// If the same request has made a whole group already, that stays, or stays deleted. A part of one
+// is replaced.
 // It may meet a dry pool, and has then cut nothing.
 Task<Status> take_snapshots(std::vector<Content*> files, std::string name, RequestId request,
                             SnapshotOptions options = {});
@@ -31,19 +37,22 @@ Task<Status> undo_snapshot(Content& file, std::string name, RequestId request);
 
 // A clonable snapshot only loses its name, and becomes `closing`. No space comes back here: the
 // root's `collection_due` is set.
-Task<Status> remove_snapshot(Content& file, std::string name);
+Task<Status> remove_snapshot(Content& file, std::string name, std::optional<SnapshotKey> only = {});
 
 // From its success on, the last checkpoint has all that the snapshot reads from, for good.
 Task<Status> make_clonable(Content& file, std::string name);
 
 // Gives the file that snapshot's content and size, and keeps all snapshots. The file must have been
 // touched, and must have no other user.
-Task<Status> roll_back(Content& file, std::string name);
+Task<Status> roll_back(Content& file, std::string name, RequestId request = {},
+                       std::optional<SnapshotKey> only = {});
 
 struct StoredTable {
   SnapshotTable table;
   bool are_copies_equal = true;
-  CloneOrigin origin{};  // the root's
+  // The rest is the root's.
+  CloneOrigin origin{};
+  uint64_t size = 0, write_count = 0;
 };
 
 // These need no lease, and may be out of date as soon as they are given.

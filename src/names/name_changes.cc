@@ -17,6 +17,18 @@ bool is_used_by_a_guest(const User& user) {
   return is_a_guest && token.needs_lease() && !user.is_suspended;
 }
 
+// The lease keeps only other hosts from taking one.
+Task<Status> keep_snapshots_away(ImageContext& context, Handle& outgoing) {
+  const std::shared_ptr<Content> content = outgoing.image().content();
+  if (context.keeps_snapshots && guard("removal_and_snapshot_exclude_each_other")) {
+    outgoing.user().is_removing = true;
+    const Semaphore::Permit after_any_that_has_begun =
+        co_await content->map()->epochs().take_turn();
+  }
+  if (!content->root().has_table) co_return ok();
+  co_return co_await check_loses_no_snapshot(context, outgoing.id());
+}
+
 }  // namespace
 
 InodeRecord new_inode(FileId file, FileKind kind, Ownership ownership, WallTime now) {
@@ -238,8 +250,8 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     if (!owner || owner->id != named.id) co_return false;
   }
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
-  if (status && attempt.outgoing->image().content()->root().has_table)
-    status = co_await check_loses_no_snapshot(context_, named.id);
+  if (status && kind == FileKind::regular)
+    status = co_await keep_snapshots_away(context_, *attempt.outgoing);
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
   co_return true;

@@ -14,7 +14,15 @@
 
 namespace atsfs {
 
-enum class Shelf : uint32_t { history, greeting, openings, locks, nodes, snapshots };
+enum class Shelf : uint32_t {
+  history,
+  greeting,
+  openings,
+  locks,
+  nodes,
+  snapshots,
+  snapshot_holds
+};
 
 class KeptRecords {
  public:

@@ -72,7 +72,9 @@ class Cloning {
     if (records.lease.damaged) co_return fail(map_is_incomplete());
     CO_TRY(stored);
     const SnapshotRow* row = stored->table.find(order_.snapshot);
-    if (!row) co_return fail(no_such_snapshot(order_.snapshot));
+    const bool is_meant =
+        row && (!order_.meant || order_.meant == SnapshotId::of(order_.image, *row));
+    if (!is_meant) co_return fail(no_such_snapshot(order_.snapshot));
     co_return SeenRow{*row, stored->are_copies_equal, stored->origin};
   }
 

@@ -20,6 +20,7 @@ struct CloneOrder {
   Ownership ownership;
   CommitNote* note = nullptr;  // of its name
   std::optional<WallTime> modified{};
+  std::optional<SnapshotId> meant{};  // and no later snapshot of that name
 };
 
 // For Snapshots::clone().

@@ -27,7 +27,9 @@ struct Search {
     if (is_gone) co_return was_named ? fail(file_is_gone()) : ok();
     CO_TRY(records);
     if (records->inode.kind == FileKind::regular) {
-      members.push_back({file, records->inode.name, records->lease});
+      const bool has_lost_its_name = !records->is_linked() && !records->inode.name.empty();
+      if (was_named || !has_lost_its_name)
+        members.push_back({file, records->inode.name, records->lease, has_lost_its_name});
       co_return ok();
     }
     CO_ASSIGN(const std::vector<DirectoryEntry> entries, co_await directories.list(file));

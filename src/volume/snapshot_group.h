@@ -9,8 +9,9 @@ inline constexpr size_t members_at_once = 32;
 
 struct Member {
   FileId file;
-  std::string name;   // for people
-  LeaseRecord lease;  // as it was a moment ago
+  std::string name;                // for people
+  LeaseRecord lease;               // as it was a moment ago
+  bool has_lost_its_name = false;  // and is still open on this host
 };
 
 // Each file that is among `targets` or below one of them, once, in the order of their ids.

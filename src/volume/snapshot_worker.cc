@@ -1,8 +1,6 @@
 #include "volume/snapshot_worker.h"
 
 #include "base/hooks.h"
-#include "lease/snapshot_ticket.h"
-#include "lease/ticket_rule.h"
 #include "map/flatten.h"
 #include "map/headroom.h"
 #include "map/snapshots.h"
@@ -13,8 +11,6 @@ namespace {
 // A tidier, here or elsewhere, may have some of the files for a brief turn.
 constexpr int rounds_for_leases = 8;
 constexpr Duration gap_between_rounds = 20ms;
-// The kernel tells us of a close after it has returned.
-constexpr Duration wait_for_a_close = 2s;
 
 // The writer leases of some files, all at once.
 class Turns {
@@ -96,13 +92,29 @@ class Turns {
   std::vector<Content*> contents_;
 };
 
-Task<Status> change_tables(ImageContext& context, const SnapshotRequest& request,
+// A snapshot of a file that has lost its name would go with it. Code::busy brings a new look.
+Status check_keeps_its_name(Image& image, const Member& member) {
+  if (member.has_lost_its_name) return fail(file_is_gone());
+  const bool is_going =
+      std::ranges::any_of(image.users(), &User::is_removing) ||
+      (image.lease_holder().condition() == Condition::orphan && !member.name.empty());
+  return is_going ? fail(Code::busy, "the file is being deleted or replaced") : ok();
+}
+
+Task<Status> remove_or_undo(Content& file, const SnapshotRequest& request) {
+  if (request.operation == SnapshotRequest::Operation::undo)
+    return undo_snapshot(file, request.name, request.id);
+  std::optional<SnapshotKey> only;
+  if (request.identity != SnapshotIdentity{})
+    only = {Epoch{uint32_t(request.size)}, request.identity};
+  return remove_snapshot(file, request.name, only);
+}
+
+Task<Status> change_tables(ImageContext& context, Images& images, const SnapshotRequest& request,
                            std::span<const Member> members, std::vector<Content*> files) {
   using enum SnapshotRequest::Operation;
   if (request.operation == remove || request.operation == undo) {
-    CO_TRY(co_await (request.operation == remove
-                         ? remove_snapshot(*files[0], request.name)
-                         : undo_snapshot(*files[0], request.name, request.id)));
+    CO_TRY(co_await remove_or_undo(*files[0], request));
     co_return co_await context.tidy_queue.announced();  // or a peer could find the volume full
   }
   if (request.operation == make_clonable)
@@ -112,34 +124,15 @@ Task<Status> change_tables(ImageContext& context, const SnapshotRequest& request
   const size_t new_tables =
       std::ranges::count_if(files, [](Content* file) { return !file->root().has_index(); });
   CO_TRY(co_await make_room_for_snapshots(context, 2 * new_tables));
-  auto name_of = [members](FileId file) {
-    return std::ranges::find(members, file, &Member::file)->name;
+  auto member_of = [members](FileId file) -> const Member& {
+    return *std::ranges::lower_bound(members, file, {}, &Member::file);
   };
-  co_return co_await take_snapshots(std::move(files), request.name, request.id,
-                                    {request.identity, name_of});
-}
-
-// With no lease, a guest may be booting or arriving, and a program may remember what it has read.
-bool is_using(const User& user) {
-  return user.needs_writer() || user.access != Access::none || user.token.needs_lease() ||
-         user.token.is_open_for_writing || user.token.is_guests;
-}
-
-Status check_is_unused(Image& image, const User& except) {
-  for (const User& user : image.users()) {
-    if (&user == &except || !is_using(user) || !guard("rollback_is_alone")) continue;
-    const int32_t process = user.token.process.id;
-    return fail(Code::busy, "{} on this host is using this file",
-                process ? fmt::format("process {}", process) : "a program");
-  }
-  return ok();
-}
-
-// It comes last, so a rollback that is cut off admits nobody.
-Task<Status> admit_saved_memory(LeaseHolder& holder, SnapshotIdentity snapshot) {
-  co_return co_await holder.amend_tickets([&](LeaseRecord& next) {
-    enter_ticket(next, ticket_of(snapshot), false, holder.written_in());
-  });
+  const SnapshotOptions options{
+      .identity = request.identity,
+      .name_of = [&](FileId file) { return member_of(file).name; },
+      .may_take =
+          [&](FileId file) { return check_keeps_its_name(*images.get(file), member_of(file)); }};
+  co_return co_await take_snapshots(std::move(files), request.name, request.id, options);
 }
 
 Status check_only_grows(const Handle& handle, uint64_t size) {
@@ -189,48 +182,11 @@ Task<Status> SnapshotWorker::perform_once(const SnapshotRequest& request,
   Status status = co_await turns.begin();
   // The next look at the targets tells whether that file was named, or only listed.
   if (failed_with(status, Code::stale)) status.error().code = Code::busy;
-  if (status) status = co_await change_tables(context_, request, members, turns.contents());
+  if (status)
+    status = co_await change_tables(context_, images_, request, members, turns.contents());
   co_await turns.end();
   CO_TRY(co_await session.vouch_for(asked));
   co_return status;
-}
-
-Task<Status> SnapshotWorker::outwait_users(Image& image, const User& except) {
-  for (const Duration deadline = context_.deadline(wait_for_a_close);;) {
-    const Status unused = check_is_unused(image, except);
-    if (unused || context_.has_passed(deadline)) co_return unused;
-    CO_TRY(co_await context_.session.sleep(gap_between_rounds));
-  }
-}
-
-Task<Status> SnapshotWorker::roll_back(FileId file, std::string name) {
-  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await images_.open(file));
-  const Status status = co_await roll_back_through(*handle, name);
-  const Status closed = co_await handle->close();
-  co_return status ? closed : status;
-}
-
-Task<Status> SnapshotWorker::roll_back_through(Handle& handle, const std::string& name) {
-  Image& image = handle.image();
-  // Even the lease costs a fenced guest its resume, so a wrong name must fail before that.
-  CO_ASSIGN(const SnapshotTable table, co_await read_snapshot_table(context_.session, image.id()));
-  if (!table.find(name)) co_return fail(no_such_snapshot(name));
-  CO_TRY(co_await outwait_users(image, handle.user()));
-  CO_TRY(co_await handle.set_access(Access::exclusive));
-  CO_TRY(check_is_unused(image, handle.user()));
-  const auto spares = guard("rollback_voids_tickets") ? std::nullopt : std::optional(UINT64_MAX);
-  CO_TRY(co_await image.begin_change(handle.user(), spares));
-
-  // Whoever on this host wants the lease from here on waits for this step.
-  CO_ASSIGN(const Semaphore::Permit step, co_await image.lease_holder().begin_writers_step());
-  CO_TRY(check_is_unused(image, handle.user()));
-  const std::optional<Pass> pass =
-      image.lease_holder().admit(&Admits::changes, Admission::Counts::as_a_change);
-  CO_TRY(co_await atsfs::roll_back(*pass.value(), name));
-  const SnapshotRow* const row = pass.value()->map()->epochs().table().find(name);
-  if (row && row->identity == table.find(name)->identity && context_.session.has(Feature::tickets))
-    CO_TRY(co_await admit_saved_memory(image.lease_holder(), row->identity));
-  co_return co_await context_.tidy_queue.announced();
 }
 
 }  // namespace atsfs

@@ -18,12 +18,9 @@ class SnapshotWorker {
   // It holds no Pass while it waits, and nor may its caller. If this host is writing the file, the
   // lease stays here from the call on. Otherwise it is taken, as for a truncate.
   Task<Status> resize(FileId file, uint64_t size);
-  Task<Status> roll_back(FileId file, std::string name);
 
  private:
   Task<Status> perform_once(const SnapshotRequest& request, std::span<const Member> members);
-  Task<Status> roll_back_through(Handle& handle, const std::string& name);
-  Task<Status> outwait_users(Image& image, const User& except);
 
   ImageContext& context_;
   Images& images_;

@@ -1,9 +1,11 @@
 #include "volume/snapshots.h"
 
 #include "base/hooks.h"
+#include "locks/command_locks.h"
 #include "map/snapshots.h"
 #include "volume/clones.h"
 #include "volume/flattening.h"
+#include "volume/rollback.h"
 #include "volume/snapshot_mail.h"
 
 namespace atsfs {
@@ -45,10 +47,17 @@ bool may_have_written(const Error& error) {
 
 }  // namespace
 
+Error cut_off_in_doubt() {
+  return {Code::io,
+          "the command was cut off, and may have taken effect. Something has changed since, so it "
+          "was not repeated; look, and run it again if need be"};
+}
+
 struct Snapshots::Parts {
   ImageContext& context;
   Images& images;
   Directories& directories;
+  Locks& locks;
   HostSession& session = context.session;
   Registry& registry = context.registry;
   SnapshotWorker worker{context, images};
@@ -62,8 +71,11 @@ struct Snapshots::Parts {
   Task<Reply> deliver(SnapshotRequest request);
   Task<Status> undo(SnapshotRequest request);
   Task<Status> undo_in(SnapshotRequest request);
-  Task<Status> remove_from(Member member, std::optional<std::string> name, size_t& removed);
-  Task<Status> remove(FileId file, std::string name, SnapshotCall call);
+  Task<Result<StoredTable>> read_settled_table(FileId file);
+  Task<Status> aim_in(FileId file, const std::optional<std::string>& name, std::vector<Aim>& aims);
+  Task<Status> remove(const Aim& aim, const SnapshotCall& call);
+  Task<Status> remove_locked(const Aim& aim, const SnapshotCall& call, CommandLocks& held);
+  Task<Status> remove_in_turn(std::span<const Aim> aims, const SnapshotCall& call);
 };
 
 Task<Result<SnapshotRequest>> Snapshots::Parts::new_request(Operation operation,
@@ -166,29 +178,73 @@ Task<Status> Snapshots::Parts::undo_in(SnapshotRequest request) {
   co_return failed_with(reply.status, Code::stale) ? ok() : reply.status;
 }
 
-Task<Status> Snapshots::Parts::remove(FileId file, std::string name, SnapshotCall call) {
+// A change that is in only one copy is not for good yet. The holder settles that before any work,
+// so it is asked to undo what nobody has done.
+Task<Result<StoredTable>> Snapshots::Parts::read_settled_table(FileId file) {
+  CO_ASSIGN(const StoredTable stored, co_await read_stored_table(session, file));
+  if (stored.are_copies_equal) co_return stored;
+  CO_ASSIGN(SnapshotRequest request, co_await new_request(Operation::undo, {file}, "nothing", {}));
+  CO_TRY(co_await undo_in(std::move(request)));
+  co_return co_await read_stored_table(session, file);
+}
+
+Task<Status> Snapshots::Parts::aim_in(FileId file, const std::optional<std::string>& name,
+                                      std::vector<Aim>& aims) {
+  CO_ASSIGN(const StoredTable stored, co_await read_settled_table(file));
+  for (const SnapshotRow& row : stored.table.snapshots) {
+    if (row.name.empty() || (name && row.name != *name)) continue;
+    aims.push_back({.snapshot = SnapshotId::of(file, row),
+                    .name = row.name,
+                    .size = row.size,
+                    .images_size = stored.size,
+                    .images_epoch = stored.table.epoch,
+                    .write_count = stored.write_count});
+  }
+  co_return ok();
+}
+
+Task<Status> Snapshots::Parts::remove(const Aim& aim, const SnapshotCall& call) {
+  CO_TRY(co_await require_a_file(session, aim.snapshot.file));
+  const LockTables tables = session.has(Feature::clones) ? call.lock_tables : nullptr;
+  CommandLocks held(locks, tables, images.get(aim.snapshot.file));
+  const Status status = co_await remove_locked(aim, call, held);
+  co_await held.release();
+  co_return status;
+}
+
+Task<Status> Snapshots::Parts::remove_locked(const Aim& aim, const SnapshotCall& call,
+                                             CommandLocks& held) {
+  // With an id of its own, or it could take the answer about another snapshot of the same command.
   CO_ASSIGN(SnapshotRequest request,
-            co_await new_request(Operation::remove, {file}, std::move(name), call));
-  CO_TRY(co_await require_a_file(session, file));
+            co_await new_request(Operation::remove, {aim.snapshot.file}, aim.name, {}));
+  request.identity = aim.snapshot.identity;
+  request.size = aim.snapshot.epoch.value;
+  CO_ASSIGN(const bool is_unused, co_await held.take(snapshot_byte(aim.snapshot.epoch.value)));
+  if (!is_unused) {
+    co_return fail(Code::busy,
+                   "the snapshot '{}' is in use, perhaps beneath a guest's overlay; 'atsfs inspect "
+                   "locks' shows on which host",
+                   aim.name);
+  }
   const Reply reply = co_await deliver(std::move(request));
   const bool may_have_removed_it = reply.is_in_doubt || call.is_repeated;
   co_return may_have_removed_it&& failed_with(reply.status, Code::not_found) ? ok() : reply.status;
 }
 
-Task<Status> Snapshots::Parts::remove_from(Member member, std::optional<std::string> name,
-                                           size_t& removed) {
-  CO_ASSIGN(const SnapshotTable table, co_await read_snapshot_table(session, member.file));
-  for (const SnapshotRow& row : table.snapshots) {
-    if (row.name.empty() || (name && row.name != *name)) continue;
-    const Status status = co_await remove(member.file, row.name, {.is_repeated = true});
-    if (!status) co_return fail(status.error().code, "{}: {}", member.name, status.error().message);
-    ++removed;
+// They are of one file.
+Task<Status> Snapshots::Parts::remove_in_turn(std::span<const Aim> aims, const SnapshotCall& call) {
+  for (const Aim& aim : aims) {
+    const Status status = co_await remove(aim, call);
+    if (status || failed_with(status, Code::stale)) continue;
+    const Result<FileRecords> records = co_await read_file(session, aim.snapshot.file);
+    if (!records) co_return status;
+    co_return fail(status.error().code, "{}: {}", records->inode.name, status.error().message);
   }
   co_return ok();
 }
 
-Snapshots::Snapshots(ImageContext& context, Images& images, Directories& directories)
-    : parts_(new Parts{context, images, directories}) {}
+Snapshots::Snapshots(ImageContext& context, Images& images, Directories& directories, Locks& locks)
+    : parts_(new Parts{context, images, directories, locks}) {}
 Snapshots::~Snapshots() = default;
 
 void Snapshots::start() { parts_->mail.start(); }
@@ -209,23 +265,51 @@ Task<Status> Snapshots::create(std::vector<FileId> targets, std::string name, Sn
                  reply.may_be_running ? snapshot_may_yet_come : snapshot_may_be_left);
 }
 
-Task<Status> Snapshots::remove(FileId file, std::string name, SnapshotCall call) {
-  return parts_->remove(file, std::move(name), call);
-}
-
-Task<Result<size_t>> Snapshots::remove_from_all(std::vector<FileId> targets,
-                                                std::optional<std::string> name) {
+Task<Result<std::vector<Aim>>> Snapshots::aim_at_all(std::vector<FileId> targets,
+                                                     std::optional<std::string> name) {
   if (name) CO_TRY(check_snapshot_name(*name));
   CO_ASSIGN(const std::vector<Member> members,
             co_await find_members(parts_->session, parts_->directories, std::move(targets)));
-  size_t removed = 0;
+  std::vector<Aim> aims;
   TaskGroup group(parts_->session.runtime());
   for (const Member& member : members) {
     co_await group.wait_until_fewer_than(members_at_once);
-    group.spawn(parts_->remove_from(member, name, removed));
+    group.spawn(parts_->aim_in(member.file, name, aims));
   }
   CO_TRY(co_await group.join());
-  co_return removed;
+  co_return aims;
+}
+
+Task<Result<Aim>> Snapshots::aim_at(FileId file, std::string name) {
+  CO_TRY(co_await require_the_feature(parts_->session));
+  CO_TRY(co_await require_a_file(parts_->session, file));
+  CO_ASSIGN(const std::vector<Aim> aims, co_await aim_at_all({file}, name));
+  if (aims.empty()) co_return fail(no_such_snapshot(name));
+  co_return aims[0];
+}
+
+Task<Status> Snapshots::remove(Aim aim, SnapshotCall call) {
+  const Status status = co_await parts_->remove(aim, call);
+  const bool has_gone_with_its_file = call.is_repeated && failed_with(status, Code::stale);
+  co_return has_gone_with_its_file ? ok() : status;
+}
+
+Task<Status> Snapshots::remove(FileId file, std::string name) {
+  CO_ASSIGN(Aim aim, co_await aim_at(file, std::move(name)));
+  co_return co_await remove(std::move(aim), {});
+}
+
+Task<Status> Snapshots::remove_all(std::vector<Aim> aims, SnapshotCall call) {
+  call.is_repeated = true;
+  std::ranges::sort(aims, {}, &Aim::snapshot);
+  auto file_of = [](const Aim& aim) { return aim.snapshot.file; };
+  TaskGroup group(parts_->session.runtime());
+  for (auto first = aims.begin(); first != aims.end();) {
+    const auto end = std::ranges::upper_bound(aims, file_of(*first), {}, file_of);
+    co_await group.wait_until_fewer_than(members_at_once);
+    group.spawn(parts_->remove_in_turn({std::exchange(first, end), end}, call));
+  }
+  co_return co_await group.join();
 }
 
 Task<Result<FileId>> Snapshots::clone(const CloneOrder& order) {
@@ -258,12 +342,14 @@ Task<Status> Snapshots::resize(FileId file, uint64_t size) {
   co_return reply.status;
 }
 
+Task<Status> Snapshots::roll_back(Aim aim, SnapshotCall call) {
+  return make_rollback(parts_->context, parts_->images, parts_->locks, std::move(aim),
+                       std::move(call));
+}
+
 Task<Status> Snapshots::roll_back(FileId file, std::string name) {
-  CO_TRY(check_snapshot_name(name));
-  const Status status = co_await parts_->worker.roll_back(file, std::move(name));
-  if (!failed_with(status, Code::busy)) co_return status;
-  co_return fail(Code::busy, "it cannot be rolled back while it is in use: {}",
-                 status.error().message);
+  CO_ASSIGN(Aim aim, co_await aim_at(file, std::move(name)));
+  co_return co_await roll_back(std::move(aim), {});
 }
 
 }  // namespace atsfs

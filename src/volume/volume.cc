@@ -79,7 +79,7 @@ struct Volume::Parts {
   Locks locks{context, images};
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
-  Snapshots snapshots{context, images, directories};
+  Snapshots snapshots{context, images, directories, locks};
   Adoption adoption;
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};

@@ -31,6 +31,7 @@ TYPES = {
     "fuse/kept_requests.cc": ["fuse::KeptRequests::Buffer", "fuse::KeptRequests::EverUsed"],
     "fuse/nodes.cc": ["fuse::Node::Saved"],
     "fuse/snapshot_files.cc": ["fuse::SnapshotNodes::Saved"],
+    "fuse/snapshot_holds.cc": ["fuse::SnapshotHolds::Saved"],
     "fuse/open_files.cc": ["fuse::(anonymous namespace)::SavedOpening", "Token", "ByteLock"],
     "vhost/inflight.cc": ["vhost::InflightTable"],
     "vhost/kept_connection.cc": ["vhost::KeptConnection::Shared", "vhost::KeptConnection::Fixed", "StoredFdId"],

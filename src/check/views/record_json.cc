@@ -253,8 +253,9 @@ struct Render {
             FIELD(request), FIELD(members), FIELD(state), FIELD(name)};
   }
   static Json of(const Branch& record) { return {FIELD(first), FIELD(parent)}; }
+  static Json of(const PastRequest& record) { return {FIELD(request), FIELD(epoch)}; }
   static Json of(const SnapshotTable& record) {
-    return {FIELD(file), FIELD(epoch), FIELD(snapshots), FIELD(branches)};
+    return {FIELD(file), FIELD(epoch), FIELD(snapshots), FIELD(branches), FIELD(past)};
   }
   static Json of(const SnapshotRequest& record) {
     return {FIELD(id),     FIELD(asker),  FIELD(operation), FIELD(state),

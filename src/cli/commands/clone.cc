@@ -54,7 +54,7 @@ Result<int> run(const Options& options) {
                {"name", std::vector<uint8_t>(name.begin(), name.end())},
                {"time", std::chrono::system_clock::now().time_since_epoch() / 1ns}};
   TRY(add_ownership(snapshot.image, parent, request));
-  if (const Result<Json> answer = call_through_fences(parent, request); !answer)
+  if (const Result<Json> answer = call_with_an_aim(parent, request); !answer)
     return fail(answer.error().code, "{}: {}", options.snapshot, answer.error().message);
   say("Cloned {} to {}.\n", options.snapshot, options.clone);
   return 0;

@@ -91,7 +91,14 @@ Result<int> roll_back(const std::string& argument) {
 
 std::shared_ptr<Options> add_targets(CLI::App& app, const std::string& help) {
   auto options = std::make_shared<Options>();
-  app.add_option("SNAPSHOT", options->arguments, help)->required();
+  // CLI11 reads "[a,b]" as two words for an option with extra arguments, so this one expects them
+  // all.
+  constexpr int any_number = CLI::detail::expected_max_vector_size;
+  app.add_option("SNAPSHOT", options->arguments, help)
+      ->required()
+      ->expected(any_number, any_number)
+      ->allow_extra_args(false)
+      ->take_all();
   app.add_flag("-r,--recursive", options->recursive, "A directory stands for every file below it");
   return options;
 }

@@ -78,9 +78,9 @@ def check_snapshots(history):
         if entry.kind == "open" and "@" in path and entry.error == "ENOENT":
             yield Violation("P11", "a snapshot that was taken is missing", (entry,))
         since = entry.start - history.settings.reclaim_deadline
-        troubles = *history.faults, *history.by_kind["overload"]
+        troubles = *history.faults, *history.fences, *history.by_kind["overload"]
         is_excused = any(each.start < entry.end and since < each.end for each in troubles)
-        if entry.kind.endswith("_snapshot") and entry.error and not (is_excused or history.fences):
+        if entry.kind.endswith("_snapshot") and entry.error and not is_excused:
             yield Violation("P8", "a command for snapshots failed with no fault", (entry,))
     for entries in guests.values():
         yield from judge(history, Guest(entries, opens))

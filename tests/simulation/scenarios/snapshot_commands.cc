@@ -93,9 +93,11 @@ SCENARIO(commands_from_many_hosts_reach_the_holder_in_turn) {
     stage.verify(3 - host, std::to_string(host));
   }
   require(!stage.has_a_request(1), "progress", "a request was left");
-  require(
-      stage.must(stage.cluster.volume(2).snapshots().remove_from_all({root_directory}, {})) == 15,
-      "P11", "some snapshots were not removed");
+  Snapshots& remover = stage.cluster.volume(2).snapshots();
+  const std::vector<Aim> all = stage.must(remover.aim_at_all({root_directory}, {}));
+  stage.must(remover.remove_all(all));
+  require(all.size() == 15 && stage.must(remover.aim_at_all({root_directory}, {})).empty(), "P11",
+          "some snapshots were not removed");
   stage.finish({});
 }
 
