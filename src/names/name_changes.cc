@@ -14,7 +14,9 @@ constexpr Duration wait_for_a_guests_end = 2s, look_for_a_guests_end = 20ms;
 bool is_used_by_a_guest(const User& user) {
   const Token& token = user.token;
   const bool is_a_guest = runs_a_guest(token.program) || token.guest.credential.is_a_guests();
-  return is_a_guest && token.needs_lease() && !user.is_suspended;
+  // One that has arrived paused takes no lease until it runs.
+  const bool needs_it = token.needs_lease() || token.guest.awaits_its_first_hold();
+  return is_a_guest && needs_it && !user.is_suspended;
 }
 
 // The lease keeps only other hosts from taking one.
