@@ -55,7 +55,7 @@ Task<Result<OpenedFile>> create_file(Request request, Volume& volume, FileId dir
   const LookAhead* const ahead = step ? &step->ahead : nullptr;
   CO_ASSIGN(Ownership ownership,
             co_await new_ownership(request, volume, directory, mode, FileKind::regular, ahead));
-  if (name == no_name) co_return co_await volume.create_unnamed(ownership);
+  if (name == no_name) co_return co_await volume.create_unnamed(ownership, directory);
   co_return co_await volume.create(directory, name, ownership, &request.note.commit, ahead);
 }
 

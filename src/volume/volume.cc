@@ -362,8 +362,8 @@ Task<Result<OpenedFile>> Volume::create(FileId directory, std::string name, Owne
                                     ahead);
 }
 
-Task<Result<OpenedFile>> Volume::create_unnamed(Ownership ownership) {
-  return parts_->directories.create_unnamed(ownership);
+Task<Result<OpenedFile>> Volume::create_unnamed(Ownership ownership, FileId made_in) {
+  return parts_->directories.create_unnamed(ownership, made_in);
 }
 
 Task<Status> Volume::link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,

@@ -161,7 +161,7 @@ class Volume {
   Task<Result<OpenedFile>> create(FileId directory, std::string name, Ownership ownership,
                                   CommitNote* note = nullptr, const LookAhead* ahead = nullptr);
   // A file with no name, which is freed at its last close or after a crash unless link() names it.
-  Task<Result<OpenedFile>> create_unnamed(Ownership ownership);
+  Task<Result<OpenedFile>> create_unnamed(Ownership ownership, FileId made_in = root_directory);
   Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
                     CommitNote* note = nullptr);
   Task<Result<Attributes>> make_directory(FileId directory, std::string name, Ownership ownership,
