@@ -156,12 +156,13 @@ class Run:
     def keep_definition(self, domain: Element, uses: dict[str, Use], held: set[Place]) -> None:
         self.recheck(held)
         places, live = self.present_places(), ElementTree.tostring(domain)
-        if places and (live != self.xml_for or not self.xml):
+        if live != self.xml_for:
+            self.xml, self.xml_for = b"", live
+        if places and not self.xml:
             xml = with_mark(output_of(virsh(domain, "dumpxml", "--migratable", "--security-info")), None)
             if ElementTree.fromstring(xml).findtext("uuid") != domain.findtext("uuid"):
                 return  # it has ended, and virsh has taken its id for another's name
             self.xml = xml
-        self.xml_for = live
         try:
             for place in places:
                 text = Evidence(this_boot(), uses).added_to(self.xml)

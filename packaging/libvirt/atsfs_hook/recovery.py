@@ -9,7 +9,6 @@ import contextlib
 import fcntl
 import functools
 import json
-import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
