@@ -35,5 +35,13 @@ The first cure rested on clocks and host names, although the promises let clocks
 | Whoever switches the feature on leaves a mark. | **The format leaves one of the opposite sense** | Chosen. Earlier versions upgraded with no mark, and so could the mending of a superblock. Volumes that they formatted now count as upgraded. |
 | A host name that has come back is the same machine. | **Each life that a machine has not seen must show how it ended** | Chosen. A slot keeps four events, so a newcomer to a well-used older volume nearly always needs the flag once (D117). |
 
-**What is left (L31).** A machine has no notes if its last daemon was an older version's, or could not write them. It then still goes by clocks and host names,
-and takes a multipath map's name for its own if the volume shows its host name. [No host can do better](what-no-host-can-cure.md#a-name-was-lent-under-an-older-version).
+## One rule
+
+A machine with no notes, as after an older version, still went by clocks and host names (L31). We had [argued](what-no-host-can-cure.md#a-name-was-lent-under-an-older-version)
+that a rolling upgrade needs that. It does not: a restart has a better proof, since its own key still stands. Any other mount can ask for the operator's word.
+So that code is gone, and `src/device/name_handover.h` lists what counts as proof. Writing the list down showed four more things that had passed for proof:
+[a damaged or mended record](bugs/a-lost-slot-passed-for-an-empty-one.md), [one copy in the table of former hosts](bugs/a-bad-page-of-former-hosts.md),
+[an old file of bindings](bugs/an-old-copy-of-the-bindings-was-believed.md) and [an unmount](bugs/an-unmount-with-a-path-down-left-writes.md).
+
+We considered a second record of each name's present owner, which would spare the operator's word after the slots are destroyed while no host is mounted.
+It needs a feature, and was not built.

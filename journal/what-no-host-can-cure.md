@@ -50,3 +50,4 @@ Nor can a takeover know whether a ruined last page was answered: [a write that i
 An older daemon runs on machine A and stops. In one history, B ran beside it under a name of its own, and was taken over. In another, B got A's initiator name afterwards and was taken over, with a clock that is behind.
 Or B also had A's host name, and so looks like one of A's boots. Before the upgrade no slot has an initiator name, and the older daemon noted neither its boot nor its peers. So the LUN and A's disk hold the same in each history.
 Our first mount on A must succeed in the first, and be refused in the others. **It assumes** that a rolling upgrade needs no operator's word. [Every later mount has notes](unrecorded-hosts.md#what-a-review-changed), if the local disk keeps them.
+The assumption [was dropped](unrecorded-hosts.md#one-rule): such a mount is now refused, unless it is a restart.

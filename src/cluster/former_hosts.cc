@@ -1,5 +1,9 @@
 #include "cluster/former_hosts.h"
 
+#include <spdlog/spdlog.h>
+
+#include <bitset>
+
 #include "claim/claim.h"
 #include "claim/fencing.h"
 #include "layout/former_hosts.h"
@@ -10,6 +14,98 @@ namespace {
 // The session hears of features only once it has joined.
 bool has_the_table(HostSession& session) {
   return (session.superblock().features | session.features()).has(Feature::initiator_names);
+}
+
+constexpr size_t copies = 2;
+static_assert(former_host_table.value % page_sectors == 0 && former_hosts % page_sectors == 0);
+using Pages = std::bitset<former_hosts / page_sectors>;
+
+bool is_same_life(const SlotRecord& one, const SlotRecord& other) {
+  return one.key == other.key && one.number == other.number && one.initiator == other.initiator &&
+         (one.key != 0 || one.recoverer == other.recoverer);
+}
+
+Task<Result<Bytes>> read_the_table(HostSession& session) {
+  return session.read_table(former_host_table, former_hosts, Lane::metadata);
+}
+
+Pages pages_where(const Bytes& table, auto condition) {
+  Pages pages;
+  for (uint64_t index = 0; index < former_hosts; ++index) {
+    if (condition(sector_at(table, index))) pages.set(index / page_sectors);
+  }
+  return pages;
+}
+
+enum class Room { if_blank, if_free, at_any_cost };
+
+// Whether two pages have the record afterwards. `table` may be out of date.
+Task<Result<bool>> store(HostSession& session, const Bytes& table, SlotRecord record, Room room) {
+  Pages have_it =
+      pages_where(table, [&](auto bytes) { return is_same_life(slot_in(bytes), record); });
+  Pages bad = pages_where(table, is_unreadable);
+  for (uint64_t step = 0; step < former_hosts && have_it.count() < copies; ++step) {
+    const uint64_t index = (record.key + step) % former_hosts, page = index / page_sectors;
+    if (have_it[page] || bad[page]) continue;
+    if (room == Room::if_blank && slot_in(sector_at(table, index)).state != SlotState::empty)
+      continue;
+    Claim<SlotRecord> place(session, former_host_table + index);
+    Result<bool> written = co_await place.try_write(record, ClaimedSector::Damage::overwrite);
+    if (written == false && (!may_have_left_a_name(place.record()) || room == Room::at_any_cost))
+      written = co_await place.try_write(record);
+    bad[page] = failed_with(written, Code::io);
+    // With Code::damaged, some other record has strayed there.
+    if (bad[page] || failed_with(written, Code::damaged)) continue;
+    CO_TRY(written);
+    have_it[page] = is_same_life(place.record(), record);
+  }
+  co_return have_it.count() >= copies;
+}
+
+// It speaks for the records that it replaces too.
+Task<Status> note_loss(HostSession& session, const Bytes& table, Incarnation newest) {
+  CO_ASSIGN(const bool is_stored,
+            co_await store(session, table, loss_up_to(newest), Room::at_any_cost));
+  if (is_stored) co_return ok();
+  co_return fail(Code::io, "cannot write the table of former hosts; check the array");
+}
+
+// `next` is the life that will replace the record in its slot.
+Task<Status> remember(HostSession& session, SlotRecord record, Incarnation next) {
+  Bytes table;
+  for (const Room room : {Room::if_blank, Room::if_free}) {
+    CO_ASSIGN(table, co_await read_the_table(session));
+    CO_ASSIGN(const bool is_stored, co_await store(session, table, record, room));
+    if (is_stored) co_return ok();
+  }
+  if (!may_have_left_a_name(record)) co_return ok();
+  co_return co_await note_loss(session, table, next);
+}
+
+// Zeros make a page readable again. Whoever writes them then looks for records with one copy, since
+// another host may have been quicker, and have put one there.
+Task<Status> mend(HostSession& session, Bytes& table) {
+  const Pages bad = pages_where(table, is_unreadable);
+  if (bad.count() >= copies) CO_TRY(co_await note_loss(session, table, session.self()));
+  for (uint64_t page = 0; page < bad.size(); ++page) {
+    if (!bad[page]) continue;
+    const Bytes zeros(page_bytes);
+    CO_TRY(co_await session.write(former_host_table + page * page_sectors, zeros, Lane::metadata));
+    spdlog::warn("a page of the table of former hosts could not be read, and is written again");
+  }
+  if (bad.any()) {
+    CO_ASSIGN(table, co_await read_the_table(session));
+  }
+  for (uint64_t index = 0; index < former_hosts; ++index) {
+    const auto found =
+        decode<SlotRecord>(sector_at(table, index), session.geometry(), former_host_table + index);
+    if (!found || !may_have_left_a_name(found->record)) continue;
+    auto has_it = [&](auto bytes) { return is_same_life(slot_in(bytes), found->record); };
+    if (pages_where(table, has_it).count() >= copies) continue;
+    CO_TRY(co_await store(session, table, found->record, Room::if_free));
+    CO_ASSIGN(table, co_await read_the_table(session));
+  }
+  co_return ok();
 }
 
 }  // namespace
@@ -29,31 +125,48 @@ bool awaits_the_table(HostSession& session, std::span<const Peer> peers, const S
 }
 
 // A joiner has ended the sessions of its own name, and of its own machine.
-Task<Status> remember_former_host(HostSession& session, SlotRecord slot, uint64_t machine_id) {
+Task<Status> remember_former_host(HostSession& session, SlotIndex index, SlotRecord slot,
+                                  uint64_t machine_id) {
   const bool is_its_own = slot.initiator != 0 ? slot.initiator == session.device().initiator().name
                                               : slot.machine_id == machine_id;
-  if (!has_the_table(session) || !may_have_left_a_name(slot) || is_its_own) co_return ok();
+  if (is_lost(slot)) slot = loss_up_to({index, slot.number});
+  if (is_its_own) slot.initiator = slot.ports = 0;
+  const bool may_resume = slot.state == SlotState::recovered &&
+                          slot.reason != TakeoverReason::restarted &&
+                          index.value < session.geometry().host_slots;
+  const bool is_needed = may_have_left_a_name(slot) ? !is_its_own : may_resume;
+  if (!has_the_table(session) || !is_needed) co_return ok();
   if (!guard("reused_slot_is_remembered")) co_return ok();
-  // The last step comes round to the first place again, and takes it from whoever has it.
-  for (uint64_t step = 0; step <= former_hosts; ++step) {
-    Claim<SlotRecord> place(session, former_host_table + (slot.key + step) % former_hosts);
-    const Result<bool> written = co_await place.try_write(slot, ClaimedSector::Damage::overwrite);
-    if (failed_with(written, Code::damaged)) continue;  // some other record has strayed there
-    CO_ASSIGN(bool is_stored, written);
-    if (!is_stored && (!may_have_left_a_name(place.record()) || step == former_hosts)) {
-      CO_ASSIGN(is_stored, co_await place.try_write(slot));
-    }
-    if (is_stored || place->key == slot.key) break;
-  }
-  co_return ok();
+  co_return co_await remember(session, slot, {index, slot.number + 1});
+}
+
+Task<Status> remember_loose_sessions(HostSession& session, SlotRecord own) {
+  const Initiator initiator = session.device().initiator();
+  if (!has_the_table(session) || initiator.loose_sessions == 0) co_return ok();
+  own.state = SlotState::recovered;
+  own.initiator = initiator.name;
+  own.ports = initiator.ports;
+  co_return co_await remember(session, own, {session.self().slot, own.number + 1});
+}
+
+Task<bool> is_a_former_host(HostSession& session, uint64_t key, uint64_t beats) {
+  const Result<Bytes> table =
+      co_await session.read_table(former_host_table, former_hosts, Lane::control);
+  co_return table&& pages_where(*table, [&](auto bytes) {
+    const SlotRecord slot = slot_in(bytes);
+    return slot.key == key && slot.beats >= beats && slot.drained;
+  }).any();
 }
 
 Task<std::vector<Sector>> find_former_owners(HostSession& session) {
   std::vector<Sector> found;
   const uint64_t name = session.device().initiator().name;
   if (name == 0) co_return found;
-  const Result<Bytes> table =
-      co_await session.read_table(former_host_table, former_hosts, Lane::metadata);
+  Result<Bytes> table = co_await read_the_table(session);
+  if (table && has_the_table(session) && session.damage_watch()) {
+    if (const Status mended = co_await mend(session, *table); !mended)
+      spdlog::warn("cannot mend the table of former hosts: {}", mended.error().message);
+  }
   for (uint64_t index = 0; table && index < former_hosts; ++index) {
     if (slot_in(std::span(*table).subspan(index * sector_bytes, sector_bytes)).initiator == name)
       found.push_back(former_host_table + index);

@@ -10,8 +10,14 @@ namespace atsfs {
 bool awaits_the_table(HostSession& session, std::span<const Peer> peers, const SlotRecord& slot,
                       const HostIdentity& joiner);
 // Before a joiner on that machine takes the slot.
-Task<Status> remember_former_host(HostSession& session, SlotRecord slot, uint64_t machine_id);
-// The sectors that name this host's initiator. It reads nothing unless that name was given.
+Task<Status> remember_former_host(HostSession& session, SlotIndex index, SlotRecord slot,
+                                  uint64_t machine_id);
+// Before this host leaves `own`, since an unmount does not end the sessions of paths that are down.
+Task<Status> remember_loose_sessions(HostSession& session, SlotRecord own);
+// Whether the table still shows that the life with that key was taken over after so many beats.
+Task<bool> is_a_former_host(HostSession& session, uint64_t key, uint64_t beats);
+// Mends the table, and returns the sectors that name this host's initiator. It does nothing unless
+// that name was given.
 Task<std::vector<Sector>> find_former_owners(HostSession& session);
 
 }  // namespace atsfs

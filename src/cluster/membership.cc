@@ -31,6 +31,12 @@ Task<Status> outwait_damaged_slots(HostSession& session, Registry& registry) {
   co_return ok();
 }
 
+bool has_slots_to_mend(HostSession& session, const Registry& registry) {
+  return session.damage_watch() && session.has(Feature::mending) &&
+         session.fencing().keeps_a_reservation() && guard("joiner_outwaits_damaged_slots") &&
+         !std::ranges::all_of(registry.peers(), &Peer::intact);
+}
+
 }  // namespace
 
 Membership::Membership(HostSession& session, LastingMemory* memory, Replay replay,
@@ -78,6 +84,14 @@ Task<Status> Membership::join(HostIdentity identity) {
     CO_TRY(co_await recover_predecessors());
     if (session_.self().slot.value < session_.geometry().host_slots) {
       if (!has_had_its_name) CO_TRY(co_await outwait_damaged_slots(session_, registry_));
+      if (!has_had_its_name && has_slots_to_mend(session_, registry_)) {
+        CO_TRY(co_await leave([] { return true; }));  // its journal has not begun
+        co_return fail(
+            Code::not_ready,
+            "some host slots are damaged and could not be mended, and one may be of another "
+            "host named '{}'; try again, or run 'atsfs check'",
+            identity_.name);
+      }
       CO_TRY(co_await take_name());
       co_await clear_former_owners();
       succession_.begin();
@@ -101,6 +115,7 @@ Task<Status> Membership::join(HostIdentity identity) {
 
 Task<Status> Membership::leave(std::function<bool()> is_checkpointed) {
   co_await takeovers_.stop();
+  CO_TRY(co_await remember_loose_sessions(session_, registry_.peer(session_.self().slot).record));
   CO_TRY(co_await session_.quiesce());
   if (!is_checkpointed()) {
     co_return fail(Code::not_ready,

@@ -5,7 +5,6 @@
 
 #include "base/file_descriptor.h"
 #include "cluster/registry.h"
-#include "layout/former_hosts.h"
 #include "volume/volume.h"
 
 namespace atsfs {
@@ -35,14 +34,19 @@ std::optional<LivesSeen> load_lives_seen(uint64_t name, uint64_t volume_id) {
   return seen;
 }
 
+void store_lives_seen(uint64_t name, uint64_t volume_id, const LivesSeen& seen) {
+  const std::string path = path_of(name, volume_id);
+  if (!store(path, seen)) spdlog::warn("cannot write {}", path);
+}
+
 void LifeWatch::start(const Volume& volume, uint64_t name) {
-  if (name == 0 || has_always_recorded_names(volume.superblock())) return;
+  if (name == 0) return;
   task_.spawn(watch(volume, path_of(name, volume.volume_id())));
 }
 
 Task<> LifeWatch::watch(const Volume& volume, std::string path) {
   LivesSeen last;
-  while (!volume.is_fenced() && !last.saw_the_feature) {
+  while (!volume.is_fenced()) {
     LivesSeen seen{.saw_the_feature = volume.features().has(Feature::initiator_names)};
     for (const Peer& peer : volume.registry().peers())
       seen.latest[peer.slot.value] = {peer.record.number, peer.record.key};

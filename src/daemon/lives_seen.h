@@ -30,6 +30,7 @@ struct LivesSeen {
 
 // `name` is a name_id().
 std::optional<LivesSeen> load_lives_seen(uint64_t name, uint64_t volume_id);
+void store_lives_seen(uint64_t name, uint64_t volume_id, const LivesSeen& seen);
 
 // Keeps the file up to date for one incarnation. Nothing waits for the local disk.
 class LifeWatch {

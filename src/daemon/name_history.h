@@ -1,21 +1,19 @@
-// Before Feature::initiator_names no slot says which initiator name its host had, or at which
-// ports. A joiner with a given name cannot show that it has ended the sessions of such a host.
+// The lives whose initiator names and ports the volume does not record. A joiner with a given name
+// cannot end their sessions, so it needs other proof: see device/name_handover.h.
 //
 // A machine notes the lives that it sees while it has the name (lives_seen.h). A newcomer has seen
-// none. Any other life may have had the name:
+// none. Any other life may have had the name since:
 //
-// | Such a life                                            | The joiner                         |
-// |--------------------------------------------------------|------------------------------------|
-// | unmounted, restarted, or was a command's               | mounts                             |
-// | was fenced, and is known to have used the feature (1)  | mounts: see device/name_handover.h |
-// | was fenced otherwise                                   | is refused                         |
-// | has left neither a slot nor an event                   | is refused                         |
+// | Such a life                                            | The joiner              |
+// |--------------------------------------------------------|-------------------------|
+// | unmounted, restarted, or was a command's               | mounts                  |
+// | was fenced, and is known to have used the feature (1)  | goes by its record      |
+// | was fenced otherwise                                   | is refused              |
+// | has left neither a slot nor an event, unless (1)       | is refused              |
+// | may have been in a record that is damaged, or was lost | is refused              |
 //
-// (1) Its slot says so, or the volume was formatted with it, or the joiner has seen it on.
-//
-// An older version notes nothing, and must restart into this one with no operator. At that one
-// mount a machine goes by clocks and host names instead (L31). It is refused only for a life that
-// began after it gave the name up, with a host name that is not its own and has not come back.
+// (1) Feature::initiator_names. Its slot says so, or the volume was formatted with it, or the
+// joiner has seen it on.
 #pragma once
 
 #include "daemon/lives_seen.h"
@@ -30,14 +28,16 @@ struct NameHistory {
   uint32_t host_slots = 0;
   std::vector<SlotRecord> slots;  // `most_slots` by their indexes, and then the former hosts
   std::vector<EventRecord> events;
-  std::optional<LivesSeen> seen;  // by the joiner's machine
+  LivesSeen seen;           // by the joiner's machine
+  bool is_damaged = false;  // a slot, or both copies of a former host, may be missing from `slots`
+  uint64_t volume_id = 0;
 
   // Only then does an older version take the slot of a fenced host with another host name.
   bool has_no_empty_slot() const;
 };
 
-// The name of a host that stands in the joiner's way. It is empty if even that is lost.
-std::optional<std::string> find_unrecorded_host(const NameHistory& history, const std::string& host,
-                                                uint64_t machine_id, const NameInUse& use);
+// What stands in the joiner's way, in words for the operator.
+std::optional<std::string> find_doubt(const NameHistory& history, const std::string& host,
+                                      uint64_t machine_id, const NameInUse& use);
 
 }  // namespace atsfs

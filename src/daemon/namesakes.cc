@@ -1,7 +1,7 @@
 #include "daemon/namesakes.h"
 
 #include "base/hooks.h"
-#include "claim/host_session.h"
+#include "claim/damage_watch.h"
 #include "daemon/name_history.h"
 #include "layout/former_hosts.h"
 #include "volume/attach.h"
@@ -12,32 +12,38 @@ namespace {
 // Three of the slowest heartbeats.
 constexpr Duration longest_watch = 3s, between_looks = 100ms;
 
-// A sector that cannot be read comes back as zeros, since one bad sector must not keep a host out.
-Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> bytes) {
+// Mounted hosts mend a page of slots within a few heartbeats, unless one of its hosts is dead.
+constexpr Duration longest_wait_for_mending = 10s;
+
+// A sector that cannot be read comes back as zeros, and its page is added to `bad_pages`.
+Task<Status> read_sectors(Device& device, Sector first, std::span<uint8_t> bytes,
+                          std::set<uint64_t>* bad_pages = nullptr) {
   const iovec into{bytes.data(), bytes.size()};
   const Status read = co_await device.read(first, {&into, 1}, Lane::metadata);
   if (!failed_with(read, Code::io)) co_return read;
   std::ranges::fill(bytes, 0);
   const uint64_t half = bytes.size() / sector_bytes / 2;
-  if (half == 0) co_return ok();
-  CO_TRY(co_await read_sectors(device, first, bytes.first(half * sector_bytes)));
-  co_return co_await read_sectors(device, first + half, bytes.subspan(half * sector_bytes));
+  if (half == 0) {
+    if (bad_pages) bad_pages->insert(first.value / page_sectors);
+    co_return ok();
+  }
+  CO_TRY(co_await read_sectors(device, first, bytes.first(half * sector_bytes), bad_pages));
+  co_return co_await read_sectors(device, first + half, bytes.subspan(half * sector_bytes),
+                                  bad_pages);
 }
 
-Task<Result<std::vector<SlotRecord>>> read_slots(Device& device, uint64_t first, uint64_t count) {
-  Bytes table(count * sector_bytes);
-  CO_TRY(co_await read_sectors(device, {any_slot_table + first}, table));
-  std::vector<SlotRecord> slots(count);
-  for (uint64_t index = 0; index < count; ++index) slots[index] = slot_in(sector_at(table, index));
-  co_return slots;
-}
-
+// A slot is copied before it is reused, so the slots are read first.
 Task<Result<NameHistory>> read_history(Device& device, uint64_t name) {
   NameHistory history;
-  CO_ASSIGN(history.slots, co_await read_slots(device, 0, most_slots));
-  CO_ASSIGN(const auto former,
-            co_await read_slots(device, former_host_table.value - any_slot_table, former_hosts));
-  history.slots.insert(history.slots.end(), former.begin(), former.end());
+  Bytes slots((most_slots + former_hosts) * sector_bytes);
+  std::set<uint64_t> bad_pages;
+  CO_TRY(co_await read_sectors(device, {any_slot_table},
+                               std::span(slots).first(most_slots * sector_bytes)));
+  CO_TRY(co_await read_sectors(device, former_host_table,
+                               std::span(slots).last(former_hosts * sector_bytes), &bad_pages));
+  for (uint64_t index = 0; index < most_slots + former_hosts; ++index)
+    history.slots.push_back(slot_in(sector_at(slots, index)));
+  history.is_damaged = bad_pages.size() > 1;
   const Result<VolumeDescription> volume = co_await read_description(device, {}, true);
   if (failed_with(volume, Code::invalid)) co_return history;  // the mount says what is wrong
   CO_TRY(volume);
@@ -48,7 +54,19 @@ Task<Result<NameHistory>> read_history(Device& device, uint64_t name) {
   }
   const Geometry& geometry = volume->geometry;
   history.host_slots = geometry.host_slots;
-  history.seen = load_lives_seen(name, geometry.volume_id);
+  history.volume_id = geometry.volume_id;
+  history.seen = load_lives_seen(name, geometry.volume_id).value_or(LivesSeen());
+  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
+    history.is_damaged |=
+        !is_record_of(sector_at(slots, index.value), geometry, geometry.slot(index));
+  }
+  // An earlier volume's losses could never be seen on this one.
+  for (uint64_t index = 0; index < history.slots.size(); ++index) {
+    const Sector address = index < most_slots ? Sector{any_slot_table + index}
+                                              : former_host_table + (index - most_slots);
+    if (is_lost(history.slots[index]) && !is_record_of(sector_at(slots, index), geometry, address))
+      history.slots[index] = {};
+  }
   const uint64_t count = geometry.slot_count() * events_per_slot;
   Bytes table(count * sector_bytes);
   CO_TRY(co_await read_sectors(device, geometry.event_table, table));
@@ -80,9 +98,12 @@ std::vector<SlotRecord> with_hosts_from_events(const NameHistory& history) {
 Task<Result<bool>> is_beating(Runtime& runtime, Device& device, uint64_t index, SlotRecord first) {
   for (Duration watched{}; watched < longest_watch; watched += between_looks) {
     co_await runtime.sleep(between_looks);
-    CO_ASSIGN(const auto now, co_await read_slots(device, index, 1));
-    if (now[0].state != SlotState::live || now[0].number != first.number) break;
-    if (now[0].beats != first.beats) co_return true;
+    SectorBytes bytes;
+    CO_TRY(co_await read_sectors(device, {any_slot_table + index}, bytes));
+    const SlotRecord now = slot_in(bytes);
+    if (now.state == SlotState::empty) continue;  // it is damaged, and a heartbeat would mend it
+    if (now.state != SlotState::live || now.number != first.number) break;
+    if (now.beats != first.beats) co_return true;
   }
   co_return false;
 }
@@ -100,31 +121,48 @@ bool may_have_had_name(const SlotRecord& slot, const std::vector<SlotRecord>& al
          std::ranges::none_of(all, is_its_next_life);
 }
 
+// So that the operator's word outlasts a mount that fails for another reason.
+void note_as_seen(const NameHistory& history, uint64_t name) {
+  LivesSeen seen{.saw_the_feature = history.recorded != NameHistory::Recorded::never};
+  for (uint64_t index = 0; index < most_slots; ++index)
+    seen.latest[index] = {history.slots[index].number, history.slots[index].key};
+  store_lives_seen(name, history.volume_id, seen);
+}
+
 Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::string& host,
                                                 uint64_t machine_id, Device& device,
                                                 const NameInUse& use) {
   std::vector<Namesake> namesakes;
   if (device.info().sectors < superblock_copy_address.value) co_return namesakes;
-  CO_ASSIGN(const NameHistory history, co_await read_history(device, use.name));
-  if (const auto unrecorded = find_unrecorded_host(history, host, machine_id, use))
-    namesakes.push_back({.host = *unrecorded, .is_unrecorded = true});
+  NameHistory history;
+  for (const Instant deadline = runtime.now() + longest_wait_for_mending;;) {
+    CO_ASSIGN(history, co_await read_history(device, use.name));
+    const auto doubt = find_doubt(history, host, machine_id, use);
+    if (!doubt) break;
+    if (!history.is_damaged || use.hosts_keys.empty() || runtime.now() > deadline) {
+      namesakes.push_back({.doubt = *doubt});
+      break;
+    }
+    co_await runtime.sleep(5 * between_looks);
+  }
   const std::vector<SlotRecord> slots = with_hosts_from_events(history);
   for (uint64_t index = 0; index < slots.size(); ++index) {
     const SlotRecord& slot = slots[index];
     const bool has_left_nothing = slot.state == SlotState::empty || slot.state == SlotState::left;
-    if (has_left_nothing || slot.machine_id == machine_id) continue;
+    const bool was_here = slot.machine_id == machine_id;
+    if (has_left_nothing || (was_here && slot.initiator != use.name)) continue;
+    if (index < history.slots.size() && is_lost(slot)) continue;
     if (slot.name.starts_with(commands_name_prefix)) continue;
     if (!has_name(slot, use) && !may_have_had_name(slot, slots)) continue;
-    bool is_mounted = has_name(slot, use) && !slot.is_reusable() &&
+    bool is_mounted = !was_here && has_name(slot, use) && !slot.is_reusable() &&
                       (!use.is_reserved || use.hosts_keys.contains(Key{slot.key}));
     if (is_mounted && slot.name == host) {
       CO_ASSIGN(is_mounted, co_await is_beating(runtime, device, index, slot));
     }
-    // A spare may have been given the host name too.
-    const bool was_elsewhere = slot.machine_id != use.last_boot;
-    namesakes.push_back(
-        {slot.name, Key{slot.key}, is_mounted, slot.ports, slot.paths, was_elsewhere});
+    namesakes.push_back({slot.name, Key{slot.key}, is_mounted, slot.ports, slot.paths});
   }
+  if (use.is_vouched_for && std::ranges::none_of(namesakes, &Namesake::is_mounted))
+    note_as_seen(history, use.name);
   co_return namesakes;
 }
 

@@ -113,6 +113,23 @@ TEST(LatePath, CarriesNoChangeUntilTheSlotNamesIt) {
   EXPECT_TRUE(*write && **write);
 }
 
+TEST(LatePath, FindsAPlaceAfterSixteenHaveGone) {
+  expect_guarded("removed_path_makes_room", [] {
+    OneName rig;
+    Device& host = **rig.mount({{1}});
+    for (uint16_t portal = 2; portal <= max_paths; ++portal) rig.plug_in({portal});
+    const san::FaultId outage = rig.cut_off("alpha");
+    rig.world.run_for(4s);
+    for (const auto& [portal, path] : rig.at) path->remove();
+    rig.world.run_for(4s);
+    rig.array.clear(outage);
+    rig.plug_in({1, 2});
+    const auto write = rig.start(rig.fill(host, {{5}, 1}, 1));
+    rig.world.run_for(30s);
+    return *write && **write;
+  });
+}
+
 TEST(LatePath, GetsNoKeyOnceItsHostHasBeenTakenOver) {
   OneName rig;
   Device &peer = rig.join("beta", DeviceRig::key_of(2)), &host = **rig.mount({{1}});

@@ -98,6 +98,8 @@ struct PathState {
 struct Initiator {
   uint64_t name = 0;   // its name_id()
   uint64_t ports = 0;  // the sum of the port_id()s at which it may have sent a change
+  // Sessions, of this life or an earlier one, whose changes only the lack of a key may be stopping.
+  size_t loose_sessions = 0;
 };
 
 using PathBits = uint16_t;  // a set of one host's paths, by the numbers of their keys

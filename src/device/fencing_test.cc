@@ -232,5 +232,16 @@ TEST(Abandon, FailsEveryWaitingCall) {
   rig.release_everything();  // the sanitizers see it if a reply now touches a buffer
 }
 
+TEST(Reset, IsSentAgainAlthoughNobodyElseAsksForOne) {
+  expect_guarded("lone_reset_is_sent_again", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", DeviceRig::key_of(1));
+    rig.hold_next(san::Operation::management, san::Effect::hold_reply, "alpha");
+    const auto reset = rig.start(device.reset());
+    rig.world.run_for(10min);
+    return *reset && **reset;
+  });
+}
+
 }  // namespace
 }  // namespace atsfs

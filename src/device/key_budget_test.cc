@@ -2,6 +2,7 @@
 #include "device/paths/key_budget.h"
 
 #include "device/paths/path_keys.h"
+#include "device/scsi/lun_traits.h"
 #include "tests/support/device_fixture.h"
 
 namespace atsfs {
@@ -60,6 +61,31 @@ TEST(KeyBudget, KeysGoAsHostsJoinAndReturnLongAfterTheyHaveLeft) {
   host.be_among(1);
   EXPECT_EQ(DeviceRig::usable_paths(host.device), 4);
   EXPECT_EQ(host.count("alpha", Operation::management), 0);
+}
+
+TEST(KeyBudget, ASpareThatHasWokenKnowsAPeersPreemptionFromItsOwn) {
+  expect_guarded("removed_key_explains_no_later_loss", [] {
+    Host host;
+    host.be_among(crowd);
+    const std::vector<PathState> paths = host.device.paths();
+    const size_t spare = std::ranges::find(paths, "spare", &PathState::state) - paths.begin();
+    host.world.run_for(6min);
+    host.be_among(1);
+    // A peer has begun a takeover with that path's key.
+    const uint64_t peers = DeviceRig::key_of(2).value;
+    san::InProcessPath peer(host.world, host.array, {"iqn.2027-01.dev.atsfs:beta", 1, 1},
+                            Naming::own);
+    EXPECT_TRUE(host.world.run(peer.connect()));
+    using enum scsi::ReservationAction;
+    auto send = [&](const Command& command) {
+      EXPECT_EQ(host.world.run(execute_patiently(host.world, peer, command)).outcome,
+                Outcome::good);
+    };
+    send(scsi::reservation_out(register_key, 0, peers));
+    send(scsi::reservation_out(preempt, peers, path_key(make_hosts_key(1, 0x100), spare)));
+    host.world.run_for(10s);
+    return failed_with(host.write(host.device, 5, 1), Code::fenced);
+  });
 }
 
 TEST(KeyBudget, AHostAtRestChangesNoKey) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "base/hooks.h"
 #include "device/paths/path_keys.h"
@@ -56,12 +57,18 @@ Task<Status> note_naming(Naming* naming, Path& path) {
   co_return ok();
 }
 
-// A name that the array does not admit has no session there.
-Task<Status> log_in_once(IscsiPath& path, bool must_succeed, std::optional<uint64_t>& port) {
-  const Status status = co_await path.connect();
+// A name that the array does not admit has no session there. One that limits sessions has room
+// again as soon as the other names have logged out.
+Task<Status> log_in_once(EventLoop& loop, IscsiPath& path, std::optional<uint64_t>& port) {
+  Status status = co_await path.connect();
+  for (HandoverWait room(loop); failed_with(status, Code::busy);) {
+    const bool may_yet_come = co_await room.again();
+    if (!may_yet_come) break;
+    status = co_await path.connect();
+  }
   if (status) port = port_id(path.login().target, path.login().portal_group.value_or(""));
   path.disconnect();
-  co_return must_succeed && !failed_with(status, Code::denied) ? status : ok();
+  co_return failed_with(status, Code::denied) ? ok() : status;
 }
 
 // Logs in under each of the host's names at each portal, since `owner` may have had its URLs in
@@ -82,7 +89,7 @@ Task<Result<std::set<uint64_t>>> end_sessions_of(EventLoop& loop, OpenOptions op
     TaskGroup logins(loop);
     for (size_t seat = 0; seat < paths.size(); ++seat) {
       paths[seat] = make_path(loop, options, identity, portal, seat);
-      logins.spawn(log_in_once(*paths[seat], seat < owners_seats, port));
+      logins.spawn(log_in_once(loop, *paths[seat], port));
     }
     const Status status = co_await logins.join();
     if (status && port) ports.insert(*port);
@@ -91,6 +98,7 @@ Task<Result<std::set<uint64_t>>> end_sessions_of(EventLoop& loop, OpenOptions op
 }
 
 bool is_sum_of_some(uint64_t sum, const std::set<uint64_t>& ports) {
+  if (ports.size() > max_paths) return sum == std::reduce(ports.begin(), ports.end());
   std::vector<uint64_t> sums{0};
   for (const uint64_t port : ports) {
     for (size_t index = sums.size(); index-- > 0;) sums.push_back(sums[index] + port);
@@ -131,18 +139,31 @@ std::unexpected<Error> name_is_taken(const OpenOptions& options, const std::stri
               options.portals.empty() ? "--initiator-name" : "in /etc/iscsi/initiatorname.iscsi");
 }
 
-std::unexpected<Error> record_is_missing(const OpenOptions& options, const std::string& host) {
+std::unexpected<Error> cannot_be_shown(const OpenOptions& options, const std::string& doubt) {
   return fail(Code::not_ready,
-              "{} before 'atsfs upgrade', so nothing records its initiator name or its portals. If "
-              "it had {}, this mount could let its queued writes in. If no other machine ever had "
-              "that name, or that machine is powered off and the array lists no session of it, "
+              "{}. So a mount as {} could let old writes in. If no other machine ever had that "
+              "name, or each that had it is powered off, and the array lists no session of it, "
               "mount once with --no-old-writes{}",
-              host.empty() ? "a host whose slot has been reused may have been taken over"
-                           : fmt::format("host {} was taken over", host),
-              options.initiator_name,
+              doubt, options.initiator_name,
               options.portals.empty()
                   ? ". Or leave out --initiator-name, which gives this machine a name of its own"
                   : "");
+}
+
+// Ends the sessions of a former owner, or leaves them to the bindings. False if some may be left.
+Task<Result<bool>> account_for(EventLoop& loop, const OpenOptions& options, NameLock& lock,
+                               const NameInUse& use, const Namesake& owner) {
+  std::set<uint64_t> ports;
+  if (use.own_keys.contains(owner.key)) {
+    lock.note_own_key(owner.key.value);  // or a run of failed mounts would push it out
+    ports = lock.bound_ports();
+    // A later daemon may have freed its seats. Otherwise the file is older than one of its paths.
+    if (owner.key.value != lock.standing_key() || is_sum_of_some(owner.ports, ports))
+      co_return true;
+  }
+  CO_ASSIGN(std::set<uint64_t> reached_ports, co_await end_sessions_of(loop, options, owner));
+  ports.merge(reached_ports);
+  co_return is_sum_of_some(owner.ports, ports);
 }
 
 }  // namespace
@@ -175,7 +196,13 @@ Task<Result<bool>> may_be_anothers_name(EventLoop& loop, const OpenOptions& opti
   const NameLock::Owner last = lock.last_owner();
   CO_ASSIGN(const NameInUse use, co_await use_of_name(loop, options, Key{last.key}));
   if (use.hosts_keys.contains(Key{last.key})) co_return !last.other_host.empty();
-  co_return use.under_name && !use.under_name->empty();
+  if (use.under_name) co_return !use.under_name->empty();
+  if (use.hosts_keys.empty() || use.hosts_keys.contains(Key{lock.standing_key()})) co_return false;
+  co_return fail(
+      Code::not_ready,
+      "the array admits only {0}, and does not say whether another machine has that name "
+      "now; ask a mounted host, or let the array admit {0}:observer",
+      options.initiator_name);
 }
 
 Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLock& lock) {
@@ -189,9 +216,10 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
     co_return name_is_taken(options, last.other_host);
   }
 
-  use.last_bound = lock.last_bound();
-  use.last_boot = lock.last_boot(options.machine_id);
-  use.is_the_kernels = !options.portals.empty();
+  for (const uint64_t key : lock.own_keys()) use.own_keys.insert(Key{key});
+  use.is_vouched_for = options.has_no_old_writes;
+  use.has_kept_its_key = use.hosts_keys.contains(Key{lock.standing_key()});
+  use.was_used_here = !options.portals.empty() || lock.bound_seats() > 0;
   CO_ASSIGN(const std::unique_ptr<Device> device, co_await open_to_look(loop, options, use));
   Result<std::vector<Namesake>> found = co_await options.find_namesakes(*device, use);
   co_await device->close();
@@ -203,26 +231,23 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
   }
   if (!use.is_reserved) co_return ok();  // so no key of ours could let anything in
 
-  for (const Namesake& owner : owners) {
-    if (owner.is_unrecorded && !options.has_no_old_writes)
-      co_return record_is_missing(options, owner.host);
-  }
-  std::erase_if(owners, std::mem_fn(&Namesake::is_unrecorded));
+  auto is_in_doubt = [](const Namesake& owner) { return !owner.doubt.empty(); };
+  const auto doubtful = std::ranges::find_if(owners, is_in_doubt);
+  if (doubtful != owners.end() && !options.has_no_old_writes)
+    co_return cannot_be_shown(options, doubtful->doubt);
+  std::erase_if(owners, is_in_doubt);
 
-  // This machine's own sessions are the business of its bindings.
-  if (use.last_bound) {
-    std::erase_if(owners, [&](const Namesake& owner) { return !owner.was_elsewhere; });
-  } else if (std::ranges::count(owners, options.host_name, &Namesake::host) == 0) {
-    owners.push_back({options.host_name});  // an owner's slot may have been reused
-  }
+  // What can be ended is ended, also where a format has left no record, or the operator is wrong.
+  if (options.has_no_old_writes ||
+      (use.own_keys.empty() && std::ranges::count(owners, options.host_name, &Namesake::host) == 0))
+    owners.push_back({options.host_name});
   for (const Namesake& owner : owners) {
-    CO_ASSIGN(const std::set<uint64_t> ports, co_await end_sessions_of(loop, options, owner));
-    if (ports.size() <= max_paths && is_sum_of_some(owner.ports, ports)) continue;
-    co_return fail(Code::not_ready,
-                   "host {} had the initiator name {}, and may still have writes on their way to a "
-                   "portal that this machine does not reach. Give this one all of that host's "
-                   "paths, or a name of its own",
-                   owner.host, options.initiator_name);
+    CO_ASSIGN(const bool is_over, co_await account_for(loop, options, lock, use, owner));
+    if (is_over || options.has_no_old_writes) continue;
+    co_return cannot_be_shown(
+        options, fmt::format("host {} had this initiator name at a portal that this machine does "
+                             "not reach, and only a login there ends its sessions",
+                             owner.host));
   }
   co_return ok();
 }

@@ -24,8 +24,7 @@ struct Namesake {
   bool is_mounted = false;  // so the name is not free
   uint64_t ports = 0;       // see Initiator; 0 if the volume does not say
   PathBits paths = 0;
-  bool was_elsewhere = true;
-  bool is_unrecorded = false;  // its sessions cannot be found: see daemon/name_history.h
+  std::string doubt;  // why its sessions cannot be found, if so: see daemon/name_history.h
 };
 
 // What the array has said of a name, for whoever looks for its Namesakes.
@@ -33,16 +32,12 @@ struct NameInUse {
   uint64_t name = 0;  // its name_id()
   bool is_reserved = false;
   std::set<Key> hosts_keys;  // all of them
-  std::optional<std::set<Key>>
-      under_name;                      // those that were registered under it, if the array tells
-  std::optional<WallTime> last_bound;  // by a daemon of this machine
-  uint64_t last_boot = 0;              // that daemon's machine_id, unless it was an older version
-  bool is_the_kernels = false;
-
-  // Of a life with the joiner's host name, which a spare may have been given too.
-  bool was_elsewhere(uint64_t machine_id, WallTime joined) const {
-    return !last_bound || (last_boot != 0 && machine_id != last_boot && joined > *last_bound);
-  }
+  // Those that were registered under it, if the array tells.
+  std::optional<std::set<Key>> under_name;
+  std::set<Key> own_keys;         // see NameLock
+  bool was_used_here = false;     // by the kernel, or by a program that has left seats bound
+  bool has_kept_its_key = false;  // this machine, through a reboot
+  bool is_vouched_for = false;
 };
 
 struct OpenOptions {
@@ -71,7 +66,7 @@ struct OpenOptions {
   std::function<Result<std::unique_ptr<Device>>(const std::string& mountpoint)> ask_daemon;
   // A daemon's. It reads the volume through an observer's Device, which has no key yet.
   std::function<Task<Result<std::vector<Namesake>>>(Device&, NameInUse)> find_namesakes;
-  bool has_no_old_writes = false;  // the operator vouches for each unrecorded Namesake
+  bool has_no_old_writes = false;  // the operator vouches for each Namesake that is not mounted
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.

@@ -27,9 +27,7 @@ class ScsiDevice final : public Device {
 
   const DeviceInfo& info() const override { return lun_.info(); }
   std::vector<PathState> paths() const override { return paths_.states(); }
-  Initiator initiator() const override {
-    return options_.initiator ? options_.initiator() : Initiator{};
-  }
+  Initiator initiator() const override;
   Status add_path(std::unique_ptr<Path> path) override {
     return paths_.add(std::move(path), Link::Trial::pending);
   }

@@ -2,6 +2,7 @@
 // gets such a host's initiator name finds it here: see device/name_handover.h.
 //
 // The table is a place that the tables of no shape reach. A sector with no slot in it is free.
+// Each record is in two of its pages, so that one bad page loses nothing.
 #pragma once
 
 #include "layout/marks.h"
@@ -27,6 +28,16 @@ inline bool records_its_name(const SlotRecord& slot) {
 
 inline bool may_have_left_a_name(const SlotRecord& slot) {
   return slot.state == SlotState::recovered && (slot.initiator != 0 || !records_its_name(slot));
+}
+
+// A slot that was mended or repaired with no copy to go by, or a loss_up_to() in the table.
+inline bool is_lost(const SlotRecord& slot) {
+  return slot.state != SlotState::empty && slot.key == 0 && !records_its_name(slot);
+}
+
+// For the table: lives that began no later than `last` have lost their records.
+inline SlotRecord loss_up_to(Incarnation last) {
+  return {.state = SlotState::recovered, .number = last.number, .recoverer = last};
 }
 
 // The last byte of Superblock::reserved, on a volume that was formatted with the feature on.

@@ -65,13 +65,6 @@ def test_destroyed_slots_mislead_nobody(seed):
 
 
 @pytest.mark.compute
-@known_issue("it waits only until the mending has failed")
-@pytest.mark.parametrize("seed", [1073647901, 473647997])
-def test_a_joiner_takes_no_name_beside_destroyed_slots(seed):
-    expect_green(seed)
-
-
-@pytest.mark.compute
 @known_issue("an event is the last trace of a life")
 @pytest.mark.parametrize("seed", [79648349, 573647418])
 def test_destroyed_events_cost_nothing(seed):

@@ -158,7 +158,7 @@ def test_a_fenced_hosts_slot_is_reused_only_after_the_upgrade(make_site):
     assert not other.mounts_once_vouched_for() and "cannot be reused before 'atsfs upgrade'" in other.log_text()
     said = subprocess.run([program("atsfs"), "upgrade", site.urls[0]], check=True, stdout=subprocess.PIPE, text=True)
     assert "initiator_names" in said.stdout
-    assert other.mounts()
+    assert other.mounts_once_vouched_for()  # lives in the rescue slots have left no events
     other.stop()
     assert site.machine("kvm2", "kvm1", without_guard="joiner_reads_events").mounts_once_vouched_for()
     assert not site.late_writes_land()

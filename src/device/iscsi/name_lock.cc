@@ -26,6 +26,7 @@ FileDescriptor open_under(const std::string& top, const std::string& path) {
   // If either fails, opening the file tells.
   mkdir((top + "/atsfs").c_str(), 0711);
   mkdir((top + "/atsfs/names").c_str(), 0700);
+  chmod((top + "/atsfs/names").c_str(), 0700);  // somebody else may have made it
   return FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
 }
 
@@ -34,12 +35,6 @@ uint32_t number_of(const std::string& group) {
 }
 
 std::string text(std::span<const char> kept) { return {kept.begin(), std::ranges::find(kept, 0)}; }
-
-// Zero if no daemon has written them.
-timespec time_of_bindings(const FileDescriptor& file) {
-  struct stat about;
-  return fstat(file.number(), &about) == 0 && about.st_size > 0 ? about.st_mtim : timespec{};
-}
 
 // With the names that lead to it.
 int sync_bindings(const std::string& path) {
@@ -193,61 +188,77 @@ void NameLock::unbind(size_t seat) {
   (void)save(seat, {});  // to stay bound is safe
 }
 
-std::optional<WallTime> NameLock::last_bound() const {
-  const timespec time = time_of_bindings(file_);
-  if (time.tv_sec == 0) return std::nullopt;
-  return WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+// Its key may stay on a path that is down, and then keeps nobody from taking the name.
+void NameLock::give_up(size_t seat) {
+  unbind(seat);
+  if (is_a_daemons_) note_owner({});
 }
 
-NameLock::Boots NameLock::boots() const {
-  Boots boots;
-  std::ignore = pread(file_.number(), &boots, sizeof boots, sizeof bindings_);
-  return boots;
+size_t NameLock::bound_seats() const {
+  return max_seats - std::ranges::count(bindings_, uint64_t(0), &Binding::portal);
 }
 
-uint64_t NameLock::last_boot(uint64_t present) const {
-  const auto [latest, earlier] = boots();
-  return latest == present && earlier != 0 ? earlier : latest;
-}
-
-// If it is lost, the next boot takes this one for another machine.
-void NameLock::note_boot(uint64_t machine_id) {
-  const Boots next{machine_id, last_boot(machine_id)};
-  std::ignore = pwrite(file_.number(), &next, sizeof next, sizeof bindings_);
-}
-
-uint64_t NameLock::bound_ports() const {
+std::set<uint64_t> NameLock::bound_ports() const {
   std::set<uint64_t> ports;
-  uint64_t sum = 0;
   for (const Binding& binding : bindings_) {
-    const uint64_t port =
-        port_id(text(binding.target), std::to_string(std::max(binding.group, 1U) - 1));
-    if (binding.portal != 0 && ports.insert(port).second) sum += port;
+    if (binding.portal == 0) continue;
+    ports.insert(port_id(text(binding.target), std::to_string(std::max(binding.group, 1U) - 1)));
   }
-  return sum;
+  return ports;
 }
 
+NameLock::Keys NameLock::keys() const {
+  Keys keys;
+  std::ignore = pread(file_.number(), &keys, sizeof keys, sizeof bindings_);
+  return keys;
+}
+
+void NameLock::save(const Keys& keys) {
+  std::ignore = pwrite(file_.number(), &keys, sizeof keys, sizeof bindings_);
+}
+
+std::vector<uint64_t> NameLock::own_keys() const {
+  const Keys noted = keys();
+  std::vector<uint64_t> own(noted.own.begin(), noted.own.end());
+  if (const Owner last = last_owner(); last.other_host.empty()) own.insert(own.begin(), last.key);
+  std::erase(own, 0);
+  return own;
+}
+
+void NameLock::note_own_key(uint64_t key) {
+  Keys next = keys();
+  const auto place = std::find(next.own.begin(), next.own.end() - 1, key);
+  std::shift_right(next.own.begin(), place + 1, 1);
+  next.own[0] = key;
+  save(next);
+}
+
+// The note in /run serves while the local disk is read-only. It says what the file held then, and
+// is void if the file has been replaced since.
 NameLock::Owner NameLock::last_owner() const {
   Owner owner;
   std::ifstream file(owner_path_);
-  std::getline(file, owner.other_host) >> owner.key;
-  return owner;
+  if (!(std::getline(file, owner.other_host) >> owner.key)) return {};
+  uint64_t in_the_file = 0;
+  const bool is_void =
+      owner.other_host.empty() && file >> in_the_file && in_the_file != keys().owner;
+  return is_void ? Owner() : owner;
 }
 
-// If it is lost, the next mount only has to look at the volume.
 void NameLock::note_owner(const Owner& owner) {
-  std::ofstream(owner_path_) << owner.other_host << '\n' << owner.key << '\n';
+  const uint64_t own = owner.other_host.empty() ? owner.key : 0;
+  if (own != 0) note_own_key(own);
+  save({own, keys().own});
+  std::ofstream(owner_path_) << owner.other_host << '\n'
+                             << owner.key << ' ' << keys().owner << '\n';
 }
 
 Status NameLock::save(size_t seat, const Binding& binding) {
   constexpr ssize_t bytes = sizeof(Binding);
-  const timespec times[] = {{.tv_nsec = UTIME_OMIT}, time_of_bindings(file_)};
   if (bindings_.at(seat) != binding &&
       pwrite(file_.number(), &binding, bytes, off_t(seat) * bytes) != bytes) {
     return fail_with_errno(Code::io, "cannot write {}", path_);
   }
-  // A command that borrows the name has not taken it over.
-  if (!is_a_daemons_) futimens(file_.number(), times);
   bindings_[seat] = binding;
   return ok();
 }

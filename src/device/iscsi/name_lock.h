@@ -8,12 +8,15 @@
 // - A *seat* is the number in a session's name. From a writer's login until somebody has shown that
 //   nothing of that session is left, a file that outlasts a reboot binds the seat to that portal,
 //   portal group and ISID.
+// - That file answers only for the lives whose keys it has. So an old copy answers for no later
+// one.
 #pragma once
 
 #include <array>
 #include <bitset>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,15 +51,18 @@ class NameLock {
   std::optional<uint64_t> bound_session_id(size_t seat) const;
   Task<Status> bind(EventLoop& loop, const IscsiLogin& login, const std::string& group);
   void unbind(size_t seat);
-  // When a daemon of this machine last bound or freed a seat, which is the time of the file.
-  std::optional<WallTime> last_bound() const;
-  // The machine_id of the last daemon here that found the name free, or 0. It is the `present` one
-  // only if there was no other. bind() makes it durable.
-  uint64_t last_boot(uint64_t present) const;
-  void note_boot(uint64_t machine_id);
-  uint64_t bound_ports() const;  // see Initiator::ports
+  void give_up(size_t seat);  // the same, as the program leaves the LUN
+  size_t bound_seats() const;
+  std::set<uint64_t> bound_ports() const;  // their port_id()s
 
-  // The key of the host that last had the name, as far as this machine has seen since it booted.
+  // Of the daemons whose sessions the bindings cover, the latest first. Older ones drop out.
+  std::vector<uint64_t> own_keys() const;
+  void note_own_key(uint64_t key);
+
+  // That of the last daemon here, unless it has unmounted. A clone of this machine has it too.
+  uint64_t standing_key() const { return keys().owner; }
+
+  // The key of the host that has the name, as far as this machine has seen since it booted.
   struct Owner {
     uint64_t key = 0;
     std::string other_host;  // empty if it was this machine
@@ -77,11 +83,15 @@ class NameLock {
     bool operator==(const Binding&) const = default;
   };
 
-  struct Boots {
-    uint64_t latest = 0, earlier = 0;
+  // They follow the bindings in the file. To lose a change to them only makes the next mount
+  // warier.
+  struct Keys {
+    uint64_t owner = 0;
+    std::array<uint64_t, 15> own{};
   };
 
-  Boots boots() const;
+  Keys keys() const;
+  void save(const Keys& keys);
   Status save(size_t seat, const Binding& binding);
 
   std::string path_, owner_path_;

@@ -31,6 +31,7 @@ class Links {
   Links(Runtime& runtime, Sessions sessions, KnownLun& lun, std::function<void()> came_up);
 
   std::span<Link> all() { return links_; }
+  std::span<const Link> all() const { return links_; }
   size_t count() const { return links_.size(); }
   size_t paths() const { return paths_; }            // that it began with
   size_t most_paths() const { return most_paths_; }  // that it has had at one time

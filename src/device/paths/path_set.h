@@ -35,6 +35,7 @@ class PathSet {
 
   std::vector<PathState> states() const { return links_.states(); }
   Links& links() { return links_; }
+  size_t settled_sessions() const;  // which have logged in, and have lost no change since
   Registration& registration() { return registration_; }
   Announcement& announcement() { return announcement_; }
   KeyBudget& key_budget() { return key_budget_; }

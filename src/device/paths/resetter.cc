@@ -46,7 +46,8 @@ Task<Status> Resetter::reset(IsWanted is_wanted) {
 }
 
 // Ends the session of a reset that has had no answer, so that it is sent again in a new one. Only a
-// new caller does this, or a reset that is merely slow would be sent for ever.
+// new caller or an ever longer wait does this, or a reset that is merely slow would be sent for
+// ever.
 void Resetter::give_up_on_a_forgotten_reset() {
   constexpr uint64_t patience_ticks = 20;
   const bool is_overdue =
@@ -79,8 +80,13 @@ Task<Result<bool>> Resetter::send_reset() {
     link->own_reset.stage = OwnReset::Stage::slow;
     links_.changed().notify_all();
   });
+  const TimerId lone_callers_timer = runtime_.schedule(lone_callers_patience_, [this] {
+    lone_callers_patience_ *= 2;
+    if (guard("lone_reset_is_sent_again")) give_up_on_a_forgotten_reset();
+  });
   Reply reply = co_await link->path().reset_unit();
   runtime_.cancel(timer);
+  runtime_.cancel(lone_callers_timer);
   CO_TRY(links_.check_not_ended());
   // Without a reply it may have happened, but it may also be the path that has failed.
   links_.note_reset(*link, reply.outcome == Outcome::lost ? LoginNumber{} : session);

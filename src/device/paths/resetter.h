@@ -30,6 +30,7 @@ class Resetter {
   Links& links_;
   KnownLun& lun_;
   uint64_t resets_begun_ = 0, last_good_reset_ = 0, sent_at_tick_ = 0;
+  Duration lone_callers_patience_ = 2min;  // longer than any stall that hosts wait out
   Semaphore resetting_;
 };
 
