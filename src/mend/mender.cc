@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/hooks.h"
 #include "claim/fencing.h"
 #include "layout/unused.h"
@@ -89,6 +91,7 @@ void Mender::start() {
   roll_call_.start();
   session_.background().spawn(work());
   session_.background().spawn(watch_slots());
+  session_.background().spawn(keep_copies());
   session_.background().spawn(patrol());
   session_.background().spawn(recount_when_due());
 }
@@ -119,16 +122,22 @@ Task<bool> Mender::await_news(Sector address, Duration deadline) {
 }
 
 // A host whose own slot is unreadable can call nobody, and holds back all but the control lane. Its
-// next heartbeat replaces the zeros, as do those of its neighbours.
+// next heartbeat replaces the zeros, as do those of its neighbours. But a neighbour that is paused
+// is fenced by them, so a fault that only this host has gets a grace to pass.
 Task<> Mender::watch_slots() {
   const Geometry& geometry = session_.geometry();
+  bool has_tried_alone = false;
   for (int beats_lost = 0; co_await context_.heartbeat.next_tick();) {
     if (!is_on()) continue;
     for (const Peer& peer : context_.registry.peers()) {
       if (!peer.intact) report(geometry.slot(peer.slot));
     }
     beats_lost = context_.heartbeat.age() > session_.beat_interval() ? beats_lost + 1 : 0;
-    if (beats_lost < beats_until_lasting) continue;
+    has_tried_alone &= context_.heartbeat.age() > session_.beat_interval();
+    const int64_t lasting = guard("unreadable_slots_get_a_grace")
+                                ? session_.superblock().grace() / session_.beat_interval()
+                                : beats_until_lasting;
+    if (beats_lost < lasting) continue;
     beats_lost = 0;
     const Sector own = geometry.slot(session_.self().slot);
     const auto page = co_await TablePage::read(session_, page_of(own), Lane::control);
@@ -138,7 +147,11 @@ Task<> Mender::watch_slots() {
     if (!beside || !beside->unreadable().empty()) continue;
     spdlog::warn("this host's slot cannot be read, so it is written again");
     reached("unreadable_own_slot_zeroed");
-    const Status zeroed = co_await session_.zero(page->unreadable(), Lane::control);
+    // The array refuses this much only if the whole physical sector is bad.
+    const Extent alone{own, 1};
+    Status zeroed = co_await session_.zero({&alone, 1}, Lane::control);
+    if (!zeroed || std::exchange(has_tried_alone, true))
+      zeroed = co_await session_.zero(page->unreadable(), Lane::control);
     context_.heartbeat.announce_soon();
     // If that has not helped, the peers need the page left alone to take this host over.
     const auto after = co_await TablePage::read(session_, page_of(own), Lane::control);
@@ -151,12 +164,45 @@ Task<Result<std::set<Sector>>> Mender::find_damage(Extent extent) {
   CO_ASSIGN(const Bytes table,
             co_await session_.read_table(extent.first, extent.sectors, Lane::background));
   note_files(extent.first, table);
+  copyist_.review(extent);
   std::set<Sector> pages;
   for (uint64_t index = 0; index < extent.sectors; ++index) {
     if (is_damaged(sector_at(table, index), session_.geometry(), extent.first + index))
       pages.insert(page_of(extent.first + index));
   }
   co_return pages;
+}
+
+Task<> Mender::keep_copies() {
+  while (co_await context_.heartbeat.next_tick()) {
+    if (!context_.closing) co_await leave_copies();
+  }
+}
+
+Task<> Mender::leave_copies() {
+  if (!is_on() || !session_.has(Feature::dated_rights)) co_return;
+  if (!has_copied_all_) has_copied_all_ = (co_await copy_all_unless_done()).has_value();
+  co_await copyist_.catch_up();
+}
+
+// A new or upgraded volume has no copies. The root directory gets its own last, which shows that
+// all have one. The patrol makes up for any that this misses.
+Task<Status> Mender::copy_all_unless_done() {
+  const Geometry& geometry = session_.geometry();
+  const Sector notes = geometry.xattrs(root_directory.index);
+  CO_ASSIGN(const Bytes table,
+            co_await session_.read_table(notes, xattr_sectors_per_file, Lane::background));
+  for (uint32_t step = 0; step < xattr_sectors_per_file; ++step) {
+    const auto found = decode<XattrRecord>(sector_at(table, step), geometry, notes + step);
+    if (!found || find_note(found->record, NoteKind::copy_of_inode).version != 0) co_return ok();
+  }
+  const std::vector<Extent> pieces = pieces_of_tables(geometry);
+  for (const Extent& piece : pieces | std::views::reverse) {
+    if (kind_at(geometry, piece.first) != Kind::files) continue;
+    CO_TRY(co_await find_damage(piece));
+    co_await copyist_.catch_up();
+  }
+  co_return ok();
 }
 
 // So that damage is found before a request meets it, and before a second one joins it.
@@ -235,7 +281,7 @@ Task<Status> Mender::attempt(Sector page, Loss loss, std::vector<std::string>& d
   CO_TRY(co_await require_sound_neighbours(page));
   // The owners of slots are quicker, and an array may only have stumbled.
   const bool is_patient = kind == Kind::slots || !found.unreadable().empty();
-  // Zeros over a lease that nobody holds cost its tickets, so the array gets longer to recover it.
+  // Zeros over a lease may cost its latest tickets, so the array gets longer to recover it.
   const bool may_cost_tickets = kind == Kind::files && guard("unreadable_leases_get_a_grace");
   const int64_t beats = may_cost_tickets ? session_.superblock().grace() / session_.beat_interval()
                                          : beats_until_lasting;
@@ -329,6 +375,7 @@ Task<Result<std::vector<std::string>>> Mender::mend_all() {
     }
   }
   (void)co_await recount_used_space(session_, context_.registry);
+  co_await copyist_.catch_up();
   co_return done;
 }
 

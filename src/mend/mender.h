@@ -15,6 +15,7 @@
 
 #include "base/semaphore.h"
 #include "claim/damage_watch.h"
+#include "mend/copyist.h"
 #include "mend/rebuild.h"
 #include "mend/roll_call.h"
 
@@ -24,12 +25,14 @@ class Mender final : public DamageWatch {
  public:
   Mender(ImageContext& context, Takeovers& takeovers);
 
-  void start();  // before the host joins, since its predecessor's replay may need it
+  void start();           // before the host joins, since its predecessor's replay may need it
+  Task<> leave_copies();  // once it has given everything back
 
   // For an operator: looks at every table, and mends at a loss if it must. Says what it has done.
   Task<Result<std::vector<std::string>>> mend_all();
 
   uint64_t begin(Sector address, std::span<const uint8_t> desired) override {
+    if (!desired.empty()) copyist_.note_change(address);
     return recollection_.begin(address, desired);
   }
   void end(Sector address, uint64_t begun, std::span<const uint8_t> found) override {
@@ -47,6 +50,8 @@ class Mender final : public DamageWatch {
   bool is_on() const;
   void enqueue(Sector address);
   Task<> watch_slots();
+  Task<> keep_copies();
+  Task<Status> copy_all_unless_done();
   Task<> patrol();
   Task<Result<std::set<Sector>>> find_damage(Extent extent);
   Task<> recount_when_due();
@@ -59,6 +64,7 @@ class Mender final : public DamageWatch {
   ImageContext& context_;
   HostSession& session_;
   Recollection recollection_;
+  Copyist copyist_{session_, recollection_};
   RollCall roll_call_;
   std::set<Sector> pending_;
   struct Failure {
@@ -68,7 +74,7 @@ class Mender final : public DamageWatch {
     std::string message;
   };
   std::map<Sector, Failure> failures_;
-  bool is_recount_due_ = false;
+  bool is_recount_due_ = false, has_copied_all_ = false;
   Semaphore one_at_a_time_;
   Signal reported_, news_;
 };

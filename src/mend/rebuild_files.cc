@@ -3,8 +3,9 @@
 #include "base/hooks.h"
 #include "check/reading/maps.h"
 #include "check/reading/name_index.h"
-#include "layout/rights_date.h"
+#include "layout/file_notes.h"
 #include "layout/set_aside.h"
+#include "lease/successor.h"
 #include "mend/file_verdict.h"
 #include "mend/rebuild.h"
 #include "names/name_locks.h"
@@ -98,15 +99,54 @@ Task<Result<InodeRecord>> set_aside(Job job, const FileEvidence& evidence) {
   co_return inode;
 }
 
-Task<Result<bool>> has_latest_rights(const check::Reader& reader, FileIndex index,
-                                     const Stamped<InodeRecord>& copy) {
-  const Extent its_xattrs{reader.geometry().xattrs(index), xattr_sectors_per_file};
-  CO_ASSIGN(const auto xattrs, co_await reader.table<XattrRecord>(its_xattrs));
-  co_return reader.superblock().features.has(Feature::dated_rights) &&
-      std::ranges::all_of(xattrs, [&](const auto& found) {
-        return found && (found->record.generation != copy.record.generation ||
-                         rights_date(found->record) <= copy.stamp.version);
-      });
+// The xattr records of one index, for what layout/file_notes.h keeps there.
+class Notes {
+ public:
+  static Task<Result<Notes>> read(const check::Reader& reader, FileIndex index) {
+    const Extent its_xattrs{reader.geometry().xattrs(index), xattr_sectors_per_file};
+    CO_ASSIGN(const auto xattrs, co_await reader.table<XattrRecord>(its_xattrs));
+    Notes notes;
+    for (const auto& found : xattrs) {
+      if (found) notes.records_.push_back(found->record);
+    }
+    co_return notes;
+  }
+
+  bool are_whole() const { return records_.size() == xattr_sectors_per_file; }
+  // Of that generation, or of any.
+  FileNote latest(NoteKind kind, std::optional<uint32_t> generation = {}) const {
+    FileNote note;
+    for (const XattrRecord& record : records_) {
+      const FileNote found = find_note(record, kind);
+      if (found.version > note.version && (!generation || generation == record.generation))
+        note = found;
+    }
+    return note;
+  }
+
+ private:
+  std::vector<XattrRecord> records_;
+};
+
+// `known` is the latest copy, with the hosts that hold it.
+Task<Status> rebuild_lease(Job job, const FileEvidence& evidence, const Notes& notes,
+                           const std::optional<InodeRecord>& inode,
+                           const Stamped<LeaseRecord>& known) {
+  LeaseRecord lease = lease_after(evidence, inode, uint32_t(job.session().runtime().random()));
+  const uint64_t protected_since =
+      notes.latest(NoteKind::date_of_protection, lease.generation).version;
+  const bool is_being_written = lease.writer && !lease.background;
+  lease.is_protected = lease.in_use && !is_being_written &&
+                       (protected_since > known.stamp.version ||
+                        (known.record.is_protected && known.record.generation == lease.generation));
+  // Nobody knows when the writer went.
+  if (lease.awaits_release && !lease.writer) keep_for_successor(lease, successor_wait, job.context);
+  const uint64_t version = std::max(
+      {known.stamp.version, protected_since, notes.latest(NoteKind::copy_of_lease).version});
+  CO_TRY(co_await job.drafts.finish(job.geometry().lease(evidence.index), lease, version));
+  if (lease.in_use && (lease.tidy_due || (inode && !inode->linked)))
+    job.context.tidy_queue.add({evidence.index, lease.generation});
+  co_return ok();
 }
 
 Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::NameIndex>& names) {
@@ -114,6 +154,9 @@ Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::N
   Drafts& drafts = job.drafts;
   const Sector its_lease = geometry.lease(index), its_inode = geometry.inode(index);
   CO_ASSIGN(FileEvidence evidence, co_await read_evidence(job.reader, index));
+  CO_ASSIGN(const Notes notes, co_await Notes::read(job.reader, index));
+  const bool has_notes = job.reader.superblock().features.has(Feature::dated_rights);
+  if (has_notes && !notes.are_whole()) co_return fail(more_is_damaged());
   const Stamped<LeaseRecord> held = drafts.at<LeaseRecord>(its_lease);
   if (!drafts.has(its_lease)) {
     CO_ASSIGN(const auto lease,
@@ -121,15 +164,21 @@ Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::N
     evidence.lease = lease.record;
   } else if (held.record.writer || !is_all_zeros(held.record.readers)) {
     evidence.lease = held.record;
+  } else {
+    const auto noted = lease_in(notes.latest(NoteKind::copy_of_lease), geometry);
+    evidence.old_lease = join_copies(held, noted.value_or(held)).record;
   }
 
   std::optional<InodeRecord> inode;
   if (drafts.has(its_inode)) {
-    const Stamped<InodeRecord> copy = drafts.at<InodeRecord>(its_inode);
+    Stamped<InodeRecord> copy = drafts.at<InodeRecord>(its_inode);
+    const auto noted = inode_in(notes.latest(NoteKind::copy_of_inode), geometry);
+    if (noted && noted->stamp.version >= copy.stamp.version) copy = *noted;
     if (copy.stamp.version != 0) evidence.copy = copy.record;
     CO_ASSIGN(evidence.entries, entries_for(*names, index));
     inode = inode_after(evidence, geometry);
-    CO_ASSIGN(const bool is_latest, co_await has_latest_rights(job.reader, index, copy));
+    const FileNote date = notes.latest(NoteKind::date_of_rights, copy.record.generation);
+    const bool is_latest = has_notes && date.version <= copy.stamp.version;
     if (inode && inode->linked && !is_latest) {
       inode->ownership = only_for_root(inode->kind);
       job.losses.push_back(fmt::format(
@@ -147,22 +196,22 @@ Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::N
     inode = sound.record;
   }
 
-  if (drafts.has(its_lease) && (inode || evidence.lease)) {
-    LeaseRecord lease = lease_after(evidence, inode, uint32_t(job.session().runtime().random()));
-    lease.is_protected = held.record.is_protected && held.record.generation == lease.generation;
-    CO_TRY(co_await drafts.finish(its_lease, lease, held.stamp.version));
-    if (lease.in_use && (lease.tidy_due || (inode && !inode->linked)))
-      job.context.tidy_queue.add({index, lease.generation});
-  }
+  if (drafts.has(its_lease) && (inode || evidence.lease))
+    CO_TRY(co_await rebuild_lease(job, evidence, notes, inode, held));
   if (inode) co_return ok();
   co_return fail(Code::damaged, "no host knows the name of file {}", index);
 }
 
 Task<Result<bool>> can_rebuild_inode(const check::Reader& reader, const check::NameIndex& names,
-                                     FileIndex index, std::optional<InodeRecord> copy) {
+                                     FileIndex index, std::optional<Stamped<InodeRecord>> copy) {
   CO_ASSIGN(FileEvidence evidence, co_await read_evidence(reader, index));
   CO_ASSIGN(evidence.entries, entries_for(names, index));
-  evidence.copy = std::move(copy);
+  CO_ASSIGN(const Notes notes, co_await Notes::read(reader, index));
+  if (!notes.are_whole() && reader.superblock().features.has(Feature::dated_rights))
+    co_return fail(more_is_damaged());
+  const auto noted = inode_in(notes.latest(NoteKind::copy_of_inode), reader.geometry());
+  if (noted && (!copy || noted->stamp.version > copy->stamp.version)) copy = noted;
+  if (copy) evidence.copy = copy->record;
   co_return inode_after(evidence, reader.geometry()).has_value();
 }
 
@@ -170,9 +219,9 @@ Task<Result<bool>> can_rebuild_inode(const check::Reader& reader, const check::N
 
 Task<Result<uint8_t>> prove_copies(HostSession& session, const Recollection& recollection,
                                    Sector page) {
-  std::map<Sector, InodeRecord> copies;
+  std::map<Sector, Stamped<InodeRecord>> copies;
   for (Sector address = page; address < page + page_sectors; ++address) {
-    if (const auto* copy = recollection.inode(address)) copies.emplace(address, copy->record);
+    if (const auto* copy = recollection.inode(address)) copies.emplace(address, *copy);
   }
   uint8_t proved = 0;
   if (copies.empty()) co_return proved;

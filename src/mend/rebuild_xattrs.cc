@@ -1,5 +1,5 @@
 #include "check/reading/catalog.h"
-#include "layout/rights_date.h"
+#include "layout/file_notes.h"
 #include "mend/rebuild.h"
 
 namespace atsfs::mend {
@@ -23,7 +23,12 @@ Task<Result<XattrRecord>> emptied(Job job, FileIndex file) {
             co_await read_record<InodeRecord>(job.reader, job.geometry().inode(file)));
   if (!inode) co_return fail(more_is_damaged());
   record.generation = inode->record.generation;
-  set_rights_date(record, inode->stamp.version);
+  put_note(record, {NoteKind::date_of_rights, inode->stamp.version});
+  CO_ASSIGN(const auto lease,
+            co_await read_record<LeaseRecord>(job.reader, job.geometry().lease(file)));
+  if (!lease) co_return fail(more_is_damaged());
+  if (lease->record.is_protected)
+    put_note(record, {NoteKind::date_of_protection, lease->stamp.version});
   co_return record;
 }
 

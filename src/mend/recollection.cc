@@ -2,7 +2,8 @@
 
 #include "base/hooks.h"
 #include "claim/damage_watch.h"
-#include "layout/rights_date.h"
+#include "layout/file_notes.h"
+#include "lease/lease_rules.h"
 #include "mend/table_page.h"
 
 namespace atsfs::mend {
@@ -11,6 +12,13 @@ namespace {
 bool names(const LeaseRecord& lease, Incarnation host) {
   return lease.writer == host || (host.slot.value < max_host_slots &&
                                   lease.readers[host.slot.value] == reader_mark(host.number));
+}
+
+LeaseRecord without_holders(LeaseRecord lease) {
+  lease.is_abandoned = is_unreleased(lease);
+  lease.writer = {};
+  lease.readers = {};
+  return lease;
 }
 
 template <typename R>
@@ -73,6 +81,15 @@ Recollection::Held Recollection::kept_of(Held held, const Held& next) const {
   return held;
 }
 
+void Recollection::note_release(Sector address, const Entry& entry,
+                                std::span<const uint8_t> desired) {
+  const auto* held = std::get_if<LeaseRecord>(&entry.held);
+  if (!held || held->writer != session_.self() || !guard("release_is_remembered")) return;
+  const auto next = decode<LeaseRecord>(desired, session_.geometry(), address);
+  if (next && next->record.in_use && !next->record.writer)
+    releases_[address] = {without_holders(next->record), {entry.seen.version}};
+}
+
 uint64_t Recollection::begin(Sector address, std::span<const uint8_t> desired) {
   Entry& entry = claims_[address];
   ++entry.in_flight;
@@ -80,6 +97,7 @@ uint64_t Recollection::begin(Sector address, std::span<const uint8_t> desired) {
   const bool may_give_up = !desired.empty() && entry.held.index() != 0 &&
                            receipt_for(desired).version > entry.seen.version &&
                            guard("claim_is_forgotten_before_its_release");
+  if (may_give_up) note_release(address, entry, desired);
   if (may_give_up) entry.held = kept_of(std::move(entry.held), held_in(address, desired));
   return entry.notes;
 }
@@ -92,6 +110,7 @@ void Recollection::end(Sector address, uint64_t begun, std::span<const uint8_t> 
     if (now.version > entry.seen.version || (begun == entry.notes && now != entry.seen)) {
       entry.held = held_in(address, found);
       entry.seen = now;
+      releases_.erase(address);
       ++entry.notes;
     }
     note_copy(address, found);
@@ -110,17 +129,22 @@ void Recollection::note_copy(Sector address, std::span<const uint8_t> bytes) {
   if (kind_at(geometry, address) != Kind::files) return;
   if (magic_of(bytes) == InodeRecord::magic) {
     auto inode = decode<InodeRecord>(bytes, geometry, address);
-    // Nothing would show a later change.
-    if (inode && !session_.has(Feature::dated_rights))
+    if (!inode || inode->stamp.version == 0) return;
+    if (inode->stamp.version < inodes_[address].stamp.version) return;
+    without_rights_.erase(address);
+    if (!session_.has(Feature::dated_rights)) {  // nothing would show a later change
       inode->record.ownership = only_for_root(inode->record.kind);
-    if (inode && inode->stamp.version != 0) keep_later(inodes_[address], std::move(*inode));
+      without_rights_.insert(address);
+    }
+    inodes_[address] = std::move(*inode);
     return;
   }
   auto lease = decode<LeaseRecord>(bytes, geometry, address);
-  if (!lease || (!lease->record.is_protected && !protections_.contains(address))) return;
-  lease->record.writer = {};
-  lease->record.readers = {};
-  keep_later(protections_[address], *lease);
+  if (!lease) return;
+  const LeaseRecord& record = lease->record;
+  if (record.is_protected || record.successor || record.good.front() != Ticket{} ||
+      leases_.contains(address))
+    keep_later(leases_[address], {without_holders(record), lease->stamp});
 }
 
 bool Recollection::is_quiet(Sector page) const {
@@ -132,8 +156,12 @@ const Stamped<InodeRecord>* Recollection::inode(Sector address) const {
   return copy_in(inodes_, address);
 }
 
-const Stamped<LeaseRecord>* Recollection::protection(Sector address) const {
-  return copy_in(protections_, address);
+const Stamped<LeaseRecord>* Recollection::lease(Sector address) const {
+  return copy_in(leases_, address);
+}
+
+const Stamped<LeaseRecord>* Recollection::release(Sector address) const {
+  return copy_in(releases_, address);
 }
 
 }  // namespace atsfs::mend

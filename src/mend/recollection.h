@@ -1,11 +1,13 @@
 // What this host could put back if a record were destroyed: the claims that it holds, and the
-// latest copy that it has seen of each inode, and of each lease that was ever protected. No I/O.
+// latest copy that it has seen of each inode, and of each lease that has had tickets, a handoff or
+// protection. No I/O.
 //
 // A claim is forgotten before the command that gives it up is sent, since that may win unseen. So
 // whatever is remembered is held, and what the host still acts on is remembered.
 #pragma once
 
 #include <map>
+#include <set>
 #include <variant>
 
 #include "claim/host_session.h"
@@ -38,7 +40,12 @@ class Recollection {
     return Stamped<R>{*record, {entry->second.seen.version}};
   }
   const Stamped<InodeRecord>* inode(Sector address) const;
-  const Stamped<LeaseRecord>* protection(Sector address) const;  // with no holders
+  // That copy was read before rights had dates, and so has those of root alone.
+  bool lacks_rights(Sector address) const { return without_rights_.contains(address); }
+  // These two have no holders, and `is_abandoned` if a writer had yet to release.
+  const Stamped<LeaseRecord>* lease(Sector address) const;
+  // What this host's release was to write, while nothing has shown whether it did.
+  const Stamped<LeaseRecord>* release(Sector address) const;
 
  private:
   using Held = std::variant<std::monostate, LeaseRecord, RegionRecord, BucketRecord, LockRecord>;
@@ -49,6 +56,7 @@ class Recollection {
     uint32_t in_flight = 0;
   };
 
+  void note_release(Sector address, const Entry& entry, std::span<const uint8_t> desired);
   void note_copy(Sector address, std::span<const uint8_t> bytes);
   Held held_in(Sector address, std::span<const uint8_t> bytes) const;
   Held kept_of(Held held, const Held& next) const;
@@ -56,7 +64,8 @@ class Recollection {
   const HostSession& session_;
   std::map<Sector, Entry> claims_;  // held, or with a command on its way
   std::map<Sector, Stamped<InodeRecord>> inodes_;
-  std::map<Sector, Stamped<LeaseRecord>> protections_;
+  std::set<Sector> without_rights_;
+  std::map<Sector, Stamped<LeaseRecord>> leases_, releases_;
 };
 
 }  // namespace atsfs::mend

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "locks/roster.h"
+#include "mend/file_verdict.h"
 
 namespace atsfs::mend {
 namespace {
@@ -16,7 +17,8 @@ bool add_copy(Stamped<R>& draft, const Stamped<R>& ours) {
 // The latest copy gives all but the holders, of which each names only itself.
 bool add_hold(Stamped<LeaseRecord>& draft, const Stamped<LeaseRecord>& ours, Incarnation self) {
   const Stamped<LeaseRecord> before = draft;
-  const bool is_latest = add_copy(draft, ours);
+  const bool is_latest = ours.stamp.version > draft.stamp.version;
+  draft = join_copies(before, ours);
   LeaseRecord& next = draft.record;
   if (next.generation != ours.record.generation) return false;
   const LeaseRecord others =
@@ -72,7 +74,9 @@ Task<Status> testify_at(HostSession& session, const Registry& registry,
     co_return co_await drafts.amend<InodeRecord>(
         address, [&](auto& draft) { return add_copy(draft, copy); });
   }
-  if (const auto* lease = recollection.protection(address)) {
+  for (const auto recall : {&Recollection::release, &Recollection::lease}) {
+    const Stamped<LeaseRecord>* lease = (recollection.*recall)(address);
+    if (!lease) continue;
     const Stamped<LeaseRecord> copy = *lease;
     CO_TRY(co_await drafts.amend<LeaseRecord>(
         address, [&](auto& draft) { return add_hold(draft, copy, self); }));

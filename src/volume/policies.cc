@@ -1,9 +1,11 @@
 #include "volume/policies.h"
 
+#include "base/hooks.h"
 #include "layout/caps.h"
 #include "layout/policy.h"
 #include "lease/file_records.h"
 #include "lease/lease_rules.h"
+#include "names/note_dates.h"
 
 namespace atsfs {
 namespace {
@@ -20,16 +22,31 @@ Task<Status> set_protection(HostSession& session, Registry& registry, FileId fil
   CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
   CO_TRY(co_await registry.refresh(records.lease.writer));
   Claim<LeaseRecord> lease(session, session.geometry().lease(file.index));
-  co_return co_await lease.load_and_update([&](LeaseRecord& next) -> Result<Decision> {
+  const bool has_dates = session.has(Feature::dated_rights) && guard("protection_is_dated");
+  uint64_t dated = 0;
+  bool needs_date = false;
+  auto decide = [&](LeaseRecord& next) -> Result<Decision> {
+    needs_date = false;
     if (!is_generation(next, file)) return fail(file_is_gone());
     if (next.is_protected == on) return Decision::leave;
     if (on && is_being_written(next, registry)) {
       return fail(Code::busy, "{} is writing this file; stop that first",
                   registry.name_of(next.writer));
     }
+    needs_date = on && has_dates && dated <= lease.version();
     next.is_protected = on;
-    return Decision::write;
-  });
+    return needs_date ? Decision::leave : Decision::write;
+  };
+  Status status = co_await lease.load_and_update(decide);
+  while (status && needs_date) {  // again only after another change of the lease has won
+    dated = lease.version() + 1;
+    status = co_await write_date(session, file, NoteKind::date_of_protection, dated);
+    if (status) status = co_await lease.update(decide);
+  }
+  // A date that is left behind can only make a mender protect the file.
+  if (has_dates && !lease->is_protected)
+    (void)co_await erase_dates(session, file, NoteKind::date_of_protection, lease.version());
+  co_return status;
 }
 
 Task<Status> announce_policy(HostSession& session, FileAttributes& attributes, FileId file,

@@ -124,6 +124,7 @@ Task<Status> Volume::Parts::give_everything_back() {
   CO_TRY(co_await images.close());
   CO_TRY(co_await pool.close());
   CO_TRY(co_await checkpointer.checkpoint());
+  co_await mender.leave_copies();
   const bool leaves_a_sweep = sweeper.is_unfinished() && guard("unfinished_sweep_is_handed_on");
   heartbeat.bulletin().tidying = leaves_a_sweep || !context.tidy_queue.is_idle();
   co_return co_await membership.leave(
