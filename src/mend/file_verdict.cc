@@ -35,13 +35,13 @@ void take_tickets(LeaseRecord& lease, const LeaseRecord& from) {
 // what the copy's own writer went on to do.
 LeaseRecord borne_out(const LeaseRecord& old, Tenure written_in) {
   LeaseRecord lease = old;
-  if (written_in > old.tenure && guard("old_lease_needs_no_later_writer")) {
+  if (written_in > old.tenure) {
     return {.generation = old.generation,
             .in_use = true,
             .last_holder = tag_of_a_mender,
             .handoffs = old.handoffs + unseen};
   }
-  if (!is_released(old) && guard("unreleased_copy_proves_no_ticket")) {
+  if (!is_released(old)) {
     lease.ticket = {};
     lease.links = {};
     lease.good_since = std::min(old.good_since, Tenure{old.tenure.value - 1});

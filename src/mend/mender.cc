@@ -126,14 +126,12 @@ Task<bool> Mender::await_news(Sector address, Duration deadline) {
 // is fenced by them, so a fault that only this host has gets a grace to pass.
 Task<> Mender::watch_slots() {
   const Geometry& geometry = session_.geometry();
-  bool has_tried_alone = false;
   for (int beats_lost = 0; co_await context_.heartbeat.next_tick();) {
     if (!is_on()) continue;
     for (const Peer& peer : context_.registry.peers()) {
       if (!peer.intact) report(geometry.slot(peer.slot));
     }
     beats_lost = context_.heartbeat.age() > session_.beat_interval() ? beats_lost + 1 : 0;
-    has_tried_alone &= context_.heartbeat.age() > session_.beat_interval();
     const int64_t lasting = guard("unreadable_slots_get_a_grace")
                                 ? session_.superblock().grace() / session_.beat_interval()
                                 : beats_until_lasting;
@@ -147,11 +145,7 @@ Task<> Mender::watch_slots() {
     if (!beside || !beside->unreadable().empty()) continue;
     spdlog::warn("this host's slot cannot be read, so it is written again");
     reached("unreadable_own_slot_zeroed");
-    // The array refuses this much only if the whole physical sector is bad.
-    const Extent alone{own, 1};
-    Status zeroed = co_await session_.zero({&alone, 1}, Lane::control);
-    if (!zeroed || std::exchange(has_tried_alone, true))
-      zeroed = co_await session_.zero(page->unreadable(), Lane::control);
+    const Status zeroed = co_await session_.zero(page->unreadable(), Lane::control);
     context_.heartbeat.announce_soon();
     // If that has not helped, the peers need the page left alone to take this host over.
     const auto after = co_await TablePage::read(session_, page_of(own), Lane::control);

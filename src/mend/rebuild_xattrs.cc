@@ -1,5 +1,6 @@
 #include "check/reading/catalog.h"
 #include "layout/file_notes.h"
+#include "layout/lost_xattrs.h"
 #include "mend/rebuild.h"
 
 namespace atsfs::mend {
@@ -16,8 +17,9 @@ Task<Result<bool>> is_in_use(const check::Reader& reader, Sector address) {
 }
 
 // The lost record may have had the date of the rights, so no older copy of the inode counts.
-Task<Result<XattrRecord>> emptied(Job job, FileIndex file) {
-  XattrRecord record;
+Task<Result<XattrRecord>> emptied(Job job, Sector address) {
+  const FileIndex file = file_of(job.geometry(), address);
+  XattrRecord record = in_place_of_lost_xattrs(job.geometry(), address);
   if (!job.reader.superblock().features.has(Feature::dated_rights)) co_return record;
   CO_ASSIGN(const auto inode,
             co_await read_record<InodeRecord>(job.reader, job.geometry().inode(file)));
@@ -54,7 +56,7 @@ Task<Status> rebuild_xattrs(Job job) {
     }
     XattrRecord record;
     if (is_used) {
-      CO_ASSIGN(record, co_await emptied(job, file_of(job.geometry(), address)));
+      CO_ASSIGN(record, co_await emptied(job, address));
     }
     CO_TRY(co_await job.drafts.finish(address, record));
     if (is_used && std::ranges::count(job.losses, loss) == 0) job.losses.push_back(loss);

@@ -24,7 +24,7 @@ def spoil(lab, *place):
 
 
 def test_a_file_whose_name_no_host_knows_is_set_aside_while_hosts_run(make_lab):
-    lab = make_lab(hosts=1, size="4G", stale_window="8s")
+    lab = make_lab(hosts=1, size="4G", stale_window="8s", mount_options=["--no-mending"])  # which leaves no copies
     host, = lab.hosts
     for number in range(4):  # so that its page is not the root directory's
         (host.mount / f"image{number}").write_bytes(b"data")
@@ -34,6 +34,7 @@ def test_a_file_whose_name_no_host_knows_is_set_aside_while_hosts_run(make_lab):
         path.unlink()
     host.stop()
     spoil(lab, "inode", f"/{name}")
+    host.options.remove("--no-mending")
     host.start()
     with open(host.mount / "running", "wb", buffering=0) as running:
         with pytest.raises(OSError) as refusal:

@@ -145,7 +145,7 @@ SCENARIO(only_an_operator_clears_a_files_attributes) {
 SCENARIO(an_operator_sets_aside_a_file_whose_name_nobody_knows) {
   Stage stage(with_menders(seed));
   Volume& volume = stage.cluster.volume(0);
-  OpenedFile made = stage.must(stage.cluster.volume(1).create(root_directory, "image", {}));
+  OpenedFile made = stage.must(stage.cluster.volume(1).create(root_directory, "first", {}));
   const FileIndex index = made.handle->id().index;
   stage.must(volume.attributes(root_directory));
   Bytes data(page_bytes, 7), found(page_bytes);
@@ -153,6 +153,9 @@ SCENARIO(an_operator_sets_aside_a_file_whose_name_nobody_knows) {
   stage.must(made.handle->write(0, {&from, 1}));
   stage.must(made.handle->sync());
   if (seed % 2 == 0) stage.cluster.run_for(2s);
+  // Any copy on the LUN has the wrong name.
+  stage.must(stage.cluster.volume(1).rename(root_directory, "first", root_directory, "image",
+                                            RenameMode::no_replace));
   stage.faults.crash(stage.life(1));
   const Sector page = mend::page_of(stage.cluster.geometry().inode(index));
   const Harm harm = all_harms[seed % 3];
