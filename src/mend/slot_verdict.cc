@@ -19,7 +19,12 @@ SlotRecord slot_after(const SlotEvidence& evidence) {
   if (!is_of_the_last_life) slot = {.number = last, .name = last == 0 ? "" : "unknown"};
   if (is_free || evidence.last_ended == last) {
     const int64_t used = slot.bulletin.used;
-    if (slot.state != SlotState::recovered) slot.state = SlotState::left;
+    // One that ended unseen may have been fenced, which the heir of its initiator name must know.
+    const bool may_be_fenced =
+        slot.state == SlotState::recovered || (!is_free && slot.initiator != 0);
+    // One that was never used must not pass for is_lost().
+    if (is_free && last == 0) slot.features_in_use = Features::of(Feature::initiator_names);
+    slot.state = may_be_fenced ? SlotState::recovered : SlotState::left;
     slot.number += unseen_lives;
     slot.sweep_due = true;
     slot.bulletin = {.used_at_tail = used, .used = used};
