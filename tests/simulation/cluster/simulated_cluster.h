@@ -62,9 +62,12 @@ class SimulatedCluster {
   void power_cut(san::PowerCut cut = {});
   void note_damage(Sector first) {
     fence_watcher_.observe_damage(first);
-    destroyed_.insert(first);
+    note_still_damaged(first);
   }
-  bool was_destroyed(Sector first) const { return destroyed_.contains(first); }
+  void note_still_damaged(Sector first) { damaged_until_[first] = world().elapsed(); }
+  bool was_damaged(Sector first, Duration since) const {
+    return damaged_until_.contains(first) && damaged_until_.at(first) >= since;
+  }
   // For tools: an open Device with no key and a path identity of its own. It lasts until
   // close_device(), or as long as the cluster.
   Device& open_device(std::string_view name);
@@ -104,7 +107,7 @@ class SimulatedCluster {
   Geometry geometry_;
   FenceWatcher fence_watcher_{array_, geometry_, timeline_};
   uint64_t fingerprint_ = 0;
-  std::set<Sector> destroyed_;
+  std::map<Sector, Duration> damaged_until_;
   std::unordered_set<uint64_t> touched_blocks_;
 
   std::deque<Machine> machines_;

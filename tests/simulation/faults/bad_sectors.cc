@@ -8,12 +8,21 @@ namespace {
 
 constexpr Duration tending_interval = 100ms;
 
+// A life that begins meanwhile has nothing to compare its memory with.
+bool may_miss_its_last_slot(SimulatedCluster& cluster, size_t host) {
+  if (!cluster.has_started(host)) return false;
+  Life& life = cluster.life(host);
+  return !life.is_serving() ||
+         life.fate.watching_since >= cluster.world().elapsed() - tending_interval;
+}
+
 void excuse(Referee& referee, Sector page, Duration duration) {
   if (mend::kind_at(referee.cluster().geometry(), page) == mend::Kind::slots) {
     referee.note_outage(duration);
-    // A host that is fenced meanwhile has nothing to compare its memory with.
-    for (size_t host = 0; host < referee.cluster().hosts(); ++host)
-      referee.cluster().machine(host).has_damaged_memory = true;
+    for (size_t host = 0; host < referee.cluster().hosts(); ++host) {
+      if (may_miss_its_last_slot(referee.cluster(), host))
+        referee.cluster().machine(host).has_damaged_memory = true;
+    }
   } else {
     referee.note_all_stalled(duration);
   }
@@ -52,13 +61,14 @@ BadSectors::BadSectors(Referee& referee, uint64_t seed, Duration mean_gap)
 
 void BadSectors::tend() {
   timer_ = cluster_.world().schedule(tending_interval, [this] { tend(); });
+  if (page_) excuse(referee_, *page_, cluster_.options().format.deadlines().grace);
+  if (page_) cluster_.note_still_damaged(struck_);
   if (page_ && is_mended(cluster_, *page_)) page_.reset();
   if (!page_) {
     if (!is_finishing_ && dice_.one_in(std::max<uint64_t>(mean_gap_ / tending_interval, 1)))
       strike();
     return;
   }
-  excuse(referee_, *page_, cluster_.options().format.deadlines().grace);
   // The patrol would find it too, but only after minutes.
   Life& life = cluster_.life(dice_.below(cluster_.hosts()));
   if (dice_.one_in(30) && life.is_serving() && !life.runtime().is_paused())
@@ -81,7 +91,7 @@ void BadSectors::strike() {
        geometry.file_table, geometry.file_table});
   is_count_in_doubt_ |= sector == geometry.slot_table;
   if (sector != geometry.file_table) {
-    page_ = mend::page_of(sector);
+    page_ = struck_ = mend::page_of(sector);
     return destroy(referee_, {page_->value, page_sectors}, all_harms[dice_.below(3)]);
   }
   // Most leases are unused, so it looks for one that is held.
@@ -91,6 +101,7 @@ void BadSectors::strike() {
     cluster_.array().peek(address, bytes);
     const auto lease = decode<LeaseRecord>(bytes, geometry, address);
     if (!lease || (!lease->record.writer && !dice_.one_in(geometry.files))) continue;
+    struck_ = address;
     page_ = mend::page_of(address);
     return destroy(referee_, {address.value, 1}, dice_.pick({Harm::noise, Harm::zeros}));
   }

@@ -35,6 +35,7 @@ class BadSectors {
   Dice dice_;
   Duration mean_gap_;
   std::optional<Sector> page_;
+  Sector struck_;  // the first sector of it that was destroyed
   bool is_finishing_ = false, is_count_in_doubt_ = false;
   TimerId timer_;
   TaskGroup operators_{cluster_.world()};

@@ -206,7 +206,8 @@ SCENARIO(an_outdated_copy_is_no_reason_to_write_over_a_page_that_may_come_back) 
   site.populate(made, 0, 1);
   site.close(made);
   site.must(site.client(1).rename(in_root("first"), in_root("image"), RenameMode::no_replace));
-  require(site.cluster.unmount(1).has_value(), "progress", "an unmount failed");
+  site.faults.crash(site.life(1));  // before it has left a copy on the LUN
+  site.wait_for_recovery(site.life(1));
   const Geometry& geometry = site.cluster.geometry();
   const san::SectorRange page{mend::page_of(geometry.inode(file.index)).value, page_sectors};
   site.referee.note_all_stalled(30s);
@@ -436,7 +437,7 @@ SCENARIO(an_unreadable_slot_is_healed_through_a_new_path) {
   stage.finish();
 }
 
-// A lease with no holder cannot be rebuilt with its tickets, so it must be left as it was.
+// A lease with no holder may be rebuilt without its latest tickets, so it must be left as it was.
 SCENARIO(leases_that_are_unreadable_for_less_than_a_grace_are_kept) {
   Site site(seed);
   CheckedFile& idle = site.open(0, "spare0");

@@ -159,7 +159,7 @@ void Guest::require_cause(const Refusal& refusal) {
   };
   const SimulatedCluster& cluster = referee_.cluster();
   const bool is_wanted =
-      cluster.was_destroyed(cluster.geometry().lease(disk.id.index)) ||  // then nobody can tell
+      cluster.was_damaged(cluster.geometry().lease(disk.id.index), disk.since.time) ||
       referee_.handoffs().has_rival(disk.id, machine.name, disk.since) ||
       std::ranges::any_of(referee_.file(disk.id).leases.readers_requests(), takes_it) ||
       std::ranges::any_of(referee_.file(disk.id).content.edits(), is_foreign);
