@@ -14,7 +14,7 @@ hosts. The cure was to stop all guests. The simulated array could not even show 
 | Marking a lost region wholly used | It is safe at once, but leaks up to 8 GiB until a repair, so the volume is never mended. |
 | A second copy of each inode on the LUN | Every create and rename would cost another claim, and a crash between the two leaves the copy stale anyway. |
 
-None of these was built.
+None of these was built, but for the last, as a copy that no request waits for: see [every field](mended-fields.md).
 
 ## What was chosen
 
