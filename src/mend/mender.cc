@@ -149,7 +149,7 @@ Task<> Mender::watch_slots() {
     context_.heartbeat.announce_soon();
     // If that has not helped, the peers need the page left alone to take this host over.
     const auto after = co_await TablePage::read(session_, page_of(own), Lane::control);
-    if (zeroed && after && is_unreadable(after->at(own)) && guard("futile_zeros_are_not_repeated"))
+    if (zeroed && after && is_unreadable(after->at(own)))
       beats_lost = -int(session_.patience() / session_.beat_interval());
   }
 }
@@ -179,7 +179,7 @@ Task<> Mender::leave_copies() {
   co_await copyist_.catch_up();
 }
 
-// A new or upgraded volume has no copies. The root directory gets its own last, which shows that
+// An upgraded volume has no copies. The root directory gets its own last, which shows that
 // all have one. The patrol makes up for any that this misses.
 Task<Status> Mender::copy_all_unless_done() {
   const Geometry& geometry = session_.geometry();

@@ -44,3 +44,14 @@ def test_a_handoff_outlasts_a_host_that_had_not_copied_it(cast):
     source.kill()
     spoil(lab, "lease", "/image")
     expect(outcome(cast.program(third.mount), OPEN_AND_SAVE, 120), "a third host has written")
+
+
+@known_issue("only the holder of a lease writes a map")
+def test_a_bad_copy_of_a_map_page_is_written_again(cast):
+    lab = cast.lab(hosts=1, size="4G")
+    host, = lab.hosts
+    (host.mount / "image").write_bytes(b"data")
+    lab.wait_for_release("image")
+    spoil(lab, "root", "/image")
+    lab.atsfs("check", host.mount, "--repair", "--yes", check=False)
+    expect("degraded_mirror" not in lab.atsfs("check", lab.url, "--json", check=False).stdout, "it stays bad")
