@@ -8,21 +8,9 @@ namespace {
 
 constexpr Duration tending_interval = 100ms;
 
-// A life that begins meanwhile has nothing to compare its memory with.
-bool may_miss_its_last_slot(SimulatedCluster& cluster, size_t host) {
-  if (!cluster.has_started(host)) return false;
-  Life& life = cluster.life(host);
-  return !life.is_serving() ||
-         life.fate.watching_since >= cluster.world().elapsed() - tending_interval;
-}
-
 void excuse(Referee& referee, Sector page, Duration duration) {
   if (mend::kind_at(referee.cluster().geometry(), page) == mend::Kind::slots) {
     referee.note_outage(duration);
-    for (size_t host = 0; host < referee.cluster().hosts(); ++host) {
-      if (may_miss_its_last_slot(referee.cluster(), host))
-        referee.cluster().machine(host).has_damaged_memory = true;
-    }
   } else {
     referee.note_all_stalled(duration);
   }
@@ -59,10 +47,23 @@ BadSectors::BadSectors(Referee& referee, uint64_t seed, Duration mean_gap)
   tend();
 }
 
+// One that begins beside destroyed slots has nothing to compare its memory with.
+void BadSectors::excuse_new_lives() {
+  const bool are_slots_hit = page_ == cluster_.geometry().slot_table;
+  serving_.resize(cluster_.hosts());
+  for (size_t host = 0; host < cluster_.hosts(); ++host) {
+    Life& life = cluster_.life(host);
+    const Life* before = std::exchange(serving_[host], life.is_serving() ? &life : nullptr);
+    if (are_slots_hit && (before != &life || !life.is_serving()))
+      cluster_.machine(host).has_damaged_memory = true;
+  }
+}
+
 void BadSectors::tend() {
   timer_ = cluster_.world().schedule(tending_interval, [this] { tend(); });
   if (page_) excuse(referee_, *page_, cluster_.options().format.deadlines().grace);
   if (page_) cluster_.note_still_damaged(struck_);
+  excuse_new_lives();
   if (page_ && is_mended(cluster_, *page_)) page_.reset();
   if (!page_) {
     if (!is_finishing_ && dice_.one_in(std::max<uint64_t>(mean_gap_ / tending_interval, 1)))

@@ -27,6 +27,7 @@ class BadSectors {
 
  private:
   void tend();
+  void excuse_new_lives();
   void strike();
   Task<> ask_to_mend(Life& life);
 
@@ -35,7 +36,8 @@ class BadSectors {
   Dice dice_;
   Duration mean_gap_;
   std::optional<Sector> page_;
-  Sector struck_;  // the first sector of it that was destroyed
+  std::vector<const Life*> serving_;  // by host, at the last look
+  Sector struck_;                     // the first sector of it that was destroyed
   bool is_finishing_ = false, is_count_in_doubt_ = false;
   TimerId timer_;
   TaskGroup operators_{cluster_.world()};
