@@ -198,17 +198,18 @@ SCENARIO(a_life_that_left_no_trace_but_a_lock_ends_with_its_slot) {
   stage.finish();
 }
 
-// Host 0 has seen the inode only under a name that it has lost since.
+// Host 0 has seen the inode only under a name that it has lost since, and host 1 leaves no copy.
 SCENARIO(an_outdated_copy_is_no_reason_to_write_over_a_page_that_may_come_back) {
   Stage site(with_menders(seed));
   CheckedFile& made = site.create(0, "first");
   const FileId file = made.id();
   site.populate(made, 0, 1);
   site.close(made);
-  site.must(site.client(1).rename(in_root("first"), in_root("image"), RenameMode::no_replace));
-  site.faults.crash(site.life(1));  // before it has left a copy on the LUN
-  site.wait_for_recovery(site.life(1));
   const Geometry& geometry = site.cluster.geometry();
+  const san::SectorRange notes{geometry.xattrs(file.index).value, xattr_sectors_per_file};
+  site.faults.fail_commands({medium_error, {"h1", {}, {Operation::compare_and_write}, notes}});
+  site.must(site.client(1).rename(in_root("first"), in_root("image"), RenameMode::no_replace));
+  require(site.cluster.unmount(1).has_value(), "progress", "an unmount failed");
   const san::SectorRange page{mend::page_of(geometry.inode(file.index)).value, page_sectors};
   site.referee.note_all_stalled(30s);
   site.faults.fail_commands({medium_error, {{}, {}, {Operation::read}, page}, 8s});
