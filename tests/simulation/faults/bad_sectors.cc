@@ -52,6 +52,7 @@ void BadSectors::excuse_new_lives() {
   const bool are_slots_hit = page_ == cluster_.geometry().slot_table;
   serving_.resize(cluster_.hosts());
   for (size_t host = 0; host < cluster_.hosts(); ++host) {
+    if (!cluster_.has_started(host)) continue;
     Life& life = cluster_.life(host);
     const Life* before = std::exchange(serving_[host], life.is_serving() ? &life : nullptr);
     if (are_slots_hit && (before != &life || !life.is_serving()))
