@@ -8,10 +8,11 @@ import pytest
 from operations.test_tenants import fill, fill_file, quota, sparse
 
 from lab_host import RESTART
-from mounted import GiB, MiB, opened
+from mounted import GiB, MiB, fallocate, opened
 from processes import wait_until
 
 pytestmark = pytest.mark.timeout(300)
+PUNCH = 3
 
 
 @pytest.fixture
@@ -32,6 +33,13 @@ def record(lab, *what):
 
 def no_space():
     return pytest.raises(OSError, match=os.strerror(errno.ENOSPC))
+
+
+def test_maps_count(lab):
+    with opened(sparse(tenant(lab, "16M") / "thin", 64 << 40)) as file, no_space():
+        for offset in range(0, 64 * 256 * GiB, 256 * GiB):
+            os.pwrite(file, b"x", offset)
+            fallocate(file, PUNCH, offset, MiB)
 
 
 def test_an_unnamed_file_keeps_its_quota_through_a_restart(lab, cast):
