@@ -33,7 +33,7 @@ struct NameHistoryTest : testing::Test {
   }
   // Who or what stands in the way.
   std::string verdict() {
-    const std::string doubt = find_doubt(history, "me", 1, use).value_or("mounts");
+    std::string doubt = find_doubt(history, "me", 1, use).value_or("mounts");
     for (const char* word : {"host dead", "host me", "reused", "damaged", "lost"}) {
       if (doubt.contains(word)) return word;
     }
