@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "cluster/events.h"
+#include "cluster/former_hosts.h"
 #include "cluster/rollback_mark.h"
 
 namespace atsfs {
@@ -84,6 +85,10 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
                             .victim_beats = record_.beats};
     ending = Ending::farewell;
     if (guard("reused_slot_needs_a_farewell")) ending = co_await find_ending(session_, known);
+    if (ending == Ending::unknown) {
+      const bool was_taken_over = co_await is_a_former_host(session_, record_.key, record_.beats);
+      if (was_taken_over) ending = Ending::takeover;
+    }
     CO_TRY(session_.alive());
     if (!is_reused && ending != Ending::farewell) ending = Ending::takeover;  // its slot is proof
   }

@@ -194,6 +194,15 @@ def test_that_key_gives_a_clone_of_a_mounted_machine_no_right(cast, tmp_path_fac
     assert not clone.mounts() and "host kvm1 has this volume mounted" in clone.log_tail(1)
 
 
+def test_a_new_host_needs_no_word_once_a_peer_has_mended_the_slots_from_its_copies(cast, tmp_path_factory):
+    story = Story(cast, tmp_path_factory.mktemp("site"), "nexus")
+    peer = story.machine("peer", "peer")
+    assert peer.mounts()
+    story.san.fault("bad-sector", sectors=str(SLOTS))
+    wait_until(lambda: "mended" in peer.log_text(), "the mending", 120)
+    assert story.owner().mounts()
+
+
 def test_one_bad_page_of_former_hosts_after_another_stops_nobody_and_loses_nothing(cast, tmp_path_factory):
     story = Story(cast, tmp_path_factory.mktemp("site"), "initiator", slots=2)
     story.fence(story.owner())

@@ -389,7 +389,7 @@ SCENARIO(a_guest_resumes_after_tidying_and_the_reuse_of_its_slot) {
   story.end();
 }
 
-SCENARIO(a_guest_resumes_until_the_event_of_its_takeover_is_overwritten) {
+SCENARIO(a_guest_resumes_although_the_event_of_its_takeover_is_overwritten) {
   for (uint32_t later_lives : {events_per_slot - 1, events_per_slot}) {
     ClusterOptions options = small_cluster(seed, 3);
     options.format.max_hosts = 2;  // or a joiner would take another slot
@@ -405,11 +405,7 @@ SCENARIO(a_guest_resumes_until_the_event_of_its_takeover_is_overwritten) {
       require(story.cluster.unmount(2).has_value(), "progress", "an unmount failed");
     }
     story.rejoin();
-    if (later_lives < events_per_slot) {
-      story.require_resumed(guest);
-    } else {
-      story.require_refused(guest, "may have gone back");
-    }
+    story.require_resumed(guest);
     story.end();
   }
 }
