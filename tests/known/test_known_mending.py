@@ -36,7 +36,8 @@ def test_one_hosts_long_read_error_fences_no_paused_peer(cast):
 def test_a_handoff_outlasts_a_host_that_had_not_copied_it(cast):
     lab = cast.lab(hosts=3, stale_window="8s")
     source, target, third = lab.hosts
-    cast.holder(source.mount / "image").do(SAVE)
+    cast.holder(source.mount / "image").do(SAVE).do("os.close(f)")
+    lab.wait_for_release("image")
     (third.mount / "image").stat()
     first = lab.json("inspect", lab.url, "xattrs", "/image")["records"][0]["sector"]
     lab.san.fault("medium-error", host=source.name, op="compare_and_write", sectors=f"{first}+4")
