@@ -10,3 +10,6 @@
 so the plan now names each file that may lose one.
 
 **Tests.** `test_quotas_outlast_the_attributes_of_the_root_directory` and `test_a_repair_names_the_directory_whose_quota_is_lost`.
+
+On an upgraded volume protection is also noted beside the file's attributes. A file whose lease is lost is protected again if it ever was. The repair erases the menders' copies of what it writes anew,
+which would otherwise outrank it. Test: `test_protection_outlasts_the_repair_of_a_lease`.

@@ -106,3 +106,20 @@ def test_a_repair_names_the_directory_whose_quota_is_lost(with_a_quota):
     destroy_attributes(with_a_quota, "/acme")
     plan = repair(with_a_quota).stdout
     assert "drop the quota of /acme" in plan and "drop the limits of /acme" in plan
+
+
+def test_protection_outlasts_the_repair_of_a_lease(make_lab):
+    lab = make_lab(hosts=1, size="1G")
+    host = lab.hosts[0]
+    template = host.mount / "template"
+    template.write_text("golden")
+    lab.wait_for_release(template.name)
+    lab.atsfs("protect", template)
+    host.stop()
+    overwrite(lab, sectors_of(lab, "lease", "/template")[0], bytes(512))
+    assert "protect /template" in repair(lab).stdout
+    host.start()
+    with pytest.raises(PermissionError):
+        template.write_text("spoilt")
+    lab.atsfs("unprotect", template)
+    template.write_text("renewed")

@@ -93,6 +93,7 @@ struct FileFate {
   bool lost_data = false;
   Tenure tenure;  // the highest that it is known to have had
   bool needs_tidying = false;
+  uint64_t protected_since = 0;  // a version of its lease, if it has ever been protected
 
   // See plan_origins(). Until that has decided, a walk over the maps notes here what it finds.
   bool is_kept_for_clones = false;  // it is not `is_deleted`, but has no name

@@ -71,7 +71,8 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
     return plan.put(Stage::claims, amended, wreck.geometry().lease(index), old);
   } else {
     plan.say("write a new lease for {}", file.path);
-    if (!old && file.has_content)
+    const bool has_notes = wreck.reader.superblock().features.has(Feature::dated_rights);
+    if (!old && file.has_content && !has_notes)
       plan.say("end the protection of {}, if it had any; repeat 'atsfs protect'", file.path);
   }
   // A new generation makes a deleted file's other records count as blank.
@@ -84,7 +85,13 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
   if (!file.is_deleted) {
     lease.last_holder = tag_of_a_repair;
     lease.last_held_in = lease.tenure;
-    if (old && old->record.generation == lease.generation) keep_counters(old->record, lease);
+    if (old && old->record.generation == lease.generation) {
+      keep_counters(old->record, lease);
+    } else if (file.protected_since != 0 && file.needs_a_name()) {
+      plan.say("protect {}, as it once was; 'atsfs unprotect' ends that", file.path);
+      lease.is_protected = true;
+      old = Stamped<LeaseRecord>{{}, {file.protected_since}};
+    }
   }
   plan.put(Stage::claims, lease, wreck.geometry().lease(index), old);
 }

@@ -43,6 +43,9 @@ Task<Result<BlockSet>> blocks_in_maps(const Wreck& wreck, Fates fates);
 // Gives every file that stays a name that leads to it. It may add lost+found to `fates`.
 Status plan_names(const Wreck& wreck, Fates& fates, Plan& plan);
 
+// Erases the notes of what is written anew, and finds which files may have been protected.
+Task<Status> plan_notes(const Wreck& wreck, Fates& fates, Plan& plan);
+
 // Leases, regions, slots, and the records that are simply cleared.
 Task<Status> plan_claims(const Wreck& wreck, const Fates& fates, const BlockSet& used, Plan& plan);
 

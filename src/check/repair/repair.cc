@@ -92,6 +92,7 @@ Task<Result<Plan>> make_plan(const Reader& reader, const RepairOptions& options)
   CO_TRY(mark_those_that_give_up(options, fates));
   CO_ASSIGN(const BlockSet used, co_await plan_maps(wreck, fates, plan));
   CO_TRY(plan_names(wreck, fates, plan));
+  CO_TRY(co_await plan_notes(wreck, fates, plan));
   CO_TRY(co_await plan_claims(wreck, fates, used, plan));
   co_return plan;
 }
