@@ -9,6 +9,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## The protocol
 
+- [Where each field of a mended record comes from](mended-fields.md)
+- [Making `receive` all or nothing on a volume](receiving.md)
 - [What we take from VMFS, and where we depart](vmfs.md). Start here.
 - [The core sees no timeouts, and no task is ever cancelled](no-timeouts.md)
 - [Fencing by the device, or by waiting](timed-fencing.md)
@@ -208,3 +210,7 @@ The reviewers and testers that the journal mentions were models.
 - [Trying to break convoys, writes to clones, and the TPM's return](reviews/breaking-convoys.md)
 - [A reading of the shorter manual](reviews/the-shorter-manual.md)
 - [New seeds of every kind, with clones and mending](reviews/seeds-with-clones-and-mending.md)
+
+## Reviews
+
+- [What atsfs promises](reviews/promises-by-an-outsider.md)

@@ -426,3 +426,54 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A format from reservations to timed fencing let old writes in](timed-format-lets-old-writes-in.md)
 - [A host could write during a repair](timed-repair-races-a-mount.md)
 - [Two repairs at once let a host mount under the slower one](two-repairs-at-once.md)
+
+## Snapshots, backups, recovery, quotas and lost records
+
+- [One bad page closed the volume after a reboot (D64)](a-bad-page-closes-the-volume.md)
+- [One bad page ended a handoff (W18)](a-bad-page-ends-a-handoff.md)
+- [One bad page ended `atsfs protect`](a-bad-page-ends-protection.md)
+- [One bad page of former hosts stopped a mount, and hid a fenced host](a-bad-page-of-former-hosts.md)
+- [One bad page voided the tickets of saved and migrating guests (D85)](a-bad-page-voids-tickets.md)
+- [A command on a dead machine fenced its spare](a-command-on-a-dead-machine-fenced-its-spare.md)
+- [A flood in a stall outgrew the memory bound](a-flood-outgrew-the-memory-bound.md)
+- [A lone reset was awaited for ever](a-lone-reset-was-awaited-for-ever.md)
+- [A lost slot passed for an empty one](a-lost-slot-passed-for-an-empty-one.md)
+- [A hot-plugged disk blocked the next migration](a-plugged-disk-blocked-a-migration.md)
+- [A repair could not heal an unreadable page](a-repair-could-not-heal-a-page.md)
+- [A repair left an older copy of a map page](a-repair-left-an-older-copy.md)
+- [A repair switched every quota off](a-repair-switched-quotas-off.md)
+- [A repaired snapshot kept its identity](a-repaired-snapshot-kept-its-identity.md)
+- [A returning machine let its spare's queued writes in](a-returning-machine-let-its-spares-writes-in.md)
+- [A stale restore overwrote a TPM's state](a-stale-restore-overwrote-a-tpm.md)
+- [A woken spare path took a peer's preemption for its own](a-woken-spare-path-excused-a-peers-preemption.md)
+- [An old copy of the bindings was believed](an-old-copy-of-the-bindings-was-believed.md)
+- [An unmount with a path down left writes for the name's next owner to let in](an-unmount-with-a-path-down-left-writes.md)
+- [Four failed wakes voided a saved guest](failed-wakes-voided-a-ticket.md)
+- [`cp`, `receive` and `resize` gave wrong results in plain use](image-commands-mistake-their-files.md)
+- [The guide's nightly job overwrote its backup, or stopped for good](nightly-job-destroys-its-backup.md)
+- [An older host was said to be drained](older-host-ignores-a-drain.md)
+- [A full slot of c9a541fd passed for damaged](older-hosts-full-slot.md)
+- [One host's passing read error fenced a paused peer](one-hosts-read-error-fences-a-peer.md)
+- ["Provisioned" went by an old qcow2 header](provisioned-went-by-an-old-header.md)
+- [One bad page lifted every quota, or failed a tenant's writes](quota-and-bad-pages.md)
+- [At the quota, a truncate left an image unchangeable](quota-froze-a-cut-image.md)
+- [A moved file stayed charged to its old directory](quota-kept-a-moved-file.md)
+- [A restart freed an unnamed file of its quota](quota-lost-in-a-restart.md)
+- [Maps took space that no quota counted](quota-missed-maps.md)
+- [A new quota or limit missed reservations and copies](quota-never-reached-a-copy.md)
+- [A refused `fallocate` took all that the quota had left](quota-taken-by-a-refused-fallocate.md)
+- [A file whose quotas could not be read had none](quota-unknown-was-none.md)
+- [`atsfs receive` could spoil an image on a volume](receive-is-not-all-or-nothing.md)
+- [`atsfs receive` could spoil a plain backup](receive-spoils-a-plain-backup.md)
+- [Sixteen removed paths left no place for a new one](sixteen-removed-paths-left-no-place.md)
+- [The folders of names kept a wrong mode](the-folders-of-names-kept-a-wrong-mode.md)
+- [Three mishaps of the Proxmox plug-in](three-mishaps-of-the-proxmox-plug-in.md)
+- [A migration's dead target left an XML that won later](vm-dead-targets-xml-wins.md)
+- [A failed restart later booted a domain from an old disk](vm-failed-start-boots-an-old-disk.md)
+- [A full volume kept an old XML in force](vm-full-volume-keeps-an-old-xml.md)
+- [The hook destroyed the wrong domain](vm-named-by-a-number.md)
+- [A domain that arrived paused lost its disk to `rm`, and was not recovered](vm-paused-arrival.md)
+- [Domains with a pool's volume or a shared disk were not recovered](vm-pools-and-shared-disks.md)
+- [A domain that only read a volume was not resumed](vm-reader-is-not-resumed.md)
+- [A recovery booted the base of a new overlay](vm-recovery-boots-a-base.md)
+- [Settings with a byte order mark started no domain](vm-settings-with-a-byte-order-mark.md)

@@ -8,7 +8,7 @@ from mounted import MiB
 from receivers import Receiver, content, two_nights
 
 
-@known_issue("D160: the size and the table are two writes")
+@known_issue("W160: the size and the table are two writes")
 def test_a_host_that_dies_as_a_receive_grows_an_image_leaves_no_zeros(make_lab):
     lab = make_lab(hosts=1, size="16G")
     (host,) = lab.hosts

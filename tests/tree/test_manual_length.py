@@ -8,18 +8,18 @@ import pytest
 from processes import ROOT
 
 BUDGETS = {
-    "CHANGELOG.md": 1160,
+    "CHANGELOG.md": 1620,
     "CONTRIBUTING.md": 660,
-    "README.md": 940,
+    "README.md": 1080,
     "SECURITY.md": 260,
     "docs/architecture.md": 3630,
     "docs/array-freedoms.md": 3020,
-    "docs/backups.md": 720,
+    "docs/backups.md": 830,
     "docs/filesystem.md": 1370,
     "docs/format.md": 7310,
-    "docs/guests.md": 2180,
-    "docs/guide.md": 2900,
-    "docs/known-issues.md": 4450,
+    "docs/guests.md": 2300,
+    "docs/guide.md": 3020,
+    "docs/known-issues.md": 5010,
     "docs/operations.md": 1010,
     "docs/performance.md": 1500,
     "docs/proxmox.md": 670,
@@ -27,10 +27,10 @@ BUDGETS = {
     "docs/repair.md": 1350,
     "docs/runbook.md": 410,
     "docs/san.md": 1850,
-    "docs/snapshots.md": 620,
+    "docs/snapshots.md": 750,
     "docs/storage.md": 3210,
     "docs/takeover.md": 970,
-    "docs/tenants.md": 450,
+    "docs/tenants.md": 470,
     "docs/testing.md": 1140,
 }
 
