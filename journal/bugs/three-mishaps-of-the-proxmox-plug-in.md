@@ -9,3 +9,5 @@ An independent test found them before the plug-in was released. `tests/proxmox/t
 | A hibernated VM could not wake on a disk that was named for another VM. | The saved memory was looked for in the configuration of the disk's owner. | If the owner does not have the disk, the VM is taken from the ticket's note. |
 
 `atsfs protect` on templates would also have cured the second, but then nobody could customise one.
+
+**Attacks.** The first fix missed a holder on the same node, which it now waits for. The third misses memory on other storage, where no note is made (D100).

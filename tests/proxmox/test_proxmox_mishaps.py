@@ -5,6 +5,7 @@ import os
 import pytest
 from bare_qemu import blockdev
 from cast import create, peek
+from known_issues import expect, known_issue
 from mounted import MiB, run
 from proxmox_site import Refused, Site, Vm
 from test_loaded_state import LOADSTATE
@@ -32,13 +33,16 @@ def test_a_guest_wakes_on_a_disk_that_is_named_for_another_vm(cast, owner):
     assert vm.start(here, *LOADSTATE).reads("A", MiB)
 
 
-@pytest.mark.parametrize("why", ["running here", "running elsewhere", "protected"])
+@pytest.mark.parametrize("why", ["running here", "running elsewhere", "protected", "on the mount"])
 def test_a_free_that_is_refused_keeps_the_snapshots(cast, why):
     vm, here, there = running_vm(cast)
     here.call("volume_snapshot", vm.disk, "one")
     if why == "protected":
         vm.stop()
         here.site.lab.atsfs("protect", here.image(vm.disk))
+    if why == "on the mount":
+        vm.stop()
+        assert cast.qemu(blockdev(there.image(vm.disk), locking="off")).writes("B", MiB)
     with pytest.raises(Refused):
         (here if why == "running here" else there).call("free_image", vm.disk)
     assert os.path.exists(f"{here.image(vm.disk)}@one")
@@ -78,3 +82,12 @@ def test_a_migrated_guest_can_move_on_with_a_first_disk_that_was_plugged_in(cast
     assert not vm.qemu.qmp("device_add", driver="virtio-blk-pci", drive="new", id="plugged")
     vm.prepare(there, source=here)
     assert here.site.lab.json("ls", here.image(vm.disk))["files"][0]["holder"] == "h0"
+
+
+@known_issue("nothing tells the plug-in which VM has had the disk")
+def test_a_guest_wakes_from_other_storage_on_a_disk_of_another_vm(cast):
+    here, _ = Site(cast).nodes
+    vm = Vm(here, 100, here.allocate(999))
+    assert vm.start(here).writes("A", MiB)
+    vm.hibernate_to_other_storage()
+    expect(vm.start(here, *LOADSTATE).reads("A", MiB), "its memory is refused")

@@ -10,6 +10,7 @@ use File::Path qw(make_path);
 use JSON qw(decode_json);
 use List::Util qw(any);
 use POSIX qw(ceil);
+use Time::HiRes ();
 
 use PVE::ProcFSTools ();
 use PVE::Storage::Custom::Atsfs::Commands qw(atsfs attribute files_below set_attribute);
@@ -23,6 +24,7 @@ use PVE::Storage::Custom::Atsfs::Vm ();
 my $TEMPLATE_SNAPSHOT = '__base__';
 my $PROBING_SNAPSHOT = '__probe__';
 my $REWRITABLE = 'user.atsfs.rewritable';
+my $SECONDS_FOR_A_RELEASE = 10;
 my $BYTES_PER_STAT_BLOCK = 512;
 
 my %allocated_by_this_task;
@@ -128,14 +130,21 @@ sub alloc_image($class, $storeid, $scfg, @rest) {
     return $volname;
 }
 
+my sub hosts_that_use($image) {
+    my $listed = decode_json(atsfs('ls', $image, '--json'))->{files}[0];
+    return ($listed->{holder} // (), ($listed->{readers} // [])->@*);
+}
+
 # The snapshots must go before the image, so whatever would keep the image must be found first.
 my sub check_may_be_freed($image) {
     open my $file, '+<', $image or die "cannot delete '$image': $!\n";
     close $file;
     atsfs('handoff', $image, '--here', '--boot');
-    my $listed = decode_json(atsfs('ls', $image, '--json'))->{files}[0];
-    my @readers = ($listed->{readers} // [])->@*;
-    die "cannot delete '$image': it is in use on @readers\n" if @readers;
+    my $deadline = time + $SECONDS_FOR_A_RELEASE;
+    while (my @hosts = hosts_that_use($image)) {
+        die "cannot delete '$image': it is in use on @hosts\n" if time > $deadline;
+        Time::HiRes::sleep(0.1);
+    }
     return;
 }
 
