@@ -9,6 +9,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## The protocol
 
+- [Commands for snapshots take effect once](commands-once.md)
 - [Where each field of a mended record comes from](mended-fields.md)
 - [Making `receive` all or nothing on a volume](receiving.md)
 - [What we take from VMFS, and where we depart](vmfs.md). Start here.
@@ -213,4 +214,5 @@ The reviewers and testers that the journal mentions were models.
 
 ## Reviews
 
+- [A second reading of three replaced tests](reviews/changed-tests-that-raced.md)
 - [What atsfs promises](reviews/promises-by-an-outsider.md)

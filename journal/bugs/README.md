@@ -429,6 +429,18 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Snapshots, backups, recovery, quotas and lost records
 
+- [A delete took a later snapshot of that name](a-delete-took-a-later-snapshot.md)
+- [A deleted snapshot came back](a-deleted-snapshot-came-back.md)
+- [`rm` or `mv` destroyed a snapshot that was just confirmed](a-removal-overtook-a-snapshot.md)
+- [A rightful resume was refused after its slot had been reused four times](a-resume-was-refused-after-its-slot-was-reused.md)
+- [A rollback ignored locks](a-rollback-ignored-locks.md)
+- [A rollback was made twice](a-rollback-was-made-twice.md)
+- [On a full volume, a restart stopped all writes to an image](a-scrub-stopped-all-writes-when-full.md)
+- [A snapshot was deleted under a running guest's overlay](a-snapshot-was-deleted-under-an-overlay.md)
+- [A snapshot was taken twice](a-snapshot-was-taken-twice.md)
+- [A snapshot with a long name could not be read](a-snapshot-with-a-long-name-could-not-be-read.md)
+- [A write was refused space that it no longer needed](a-write-was-refused-space-it-did-not-need.md)
+- [`snapshot delete --all '[a]'` deleted the snapshots of `a`](delete-all-stripped-brackets.md)
 - [One bad page closed the volume after a reboot (D64)](a-bad-page-closes-the-volume.md)
 - [One bad page ended a handoff (W18)](a-bad-page-ends-a-handoff.md)
 - [One bad page ended `atsfs protect`](a-bad-page-ends-protection.md)

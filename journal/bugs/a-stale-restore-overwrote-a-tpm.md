@@ -11,10 +11,12 @@ An swtpm with no QEMU, such as that of `swtpm_setup`, no longer uses the word up
 
 **Test.** `test_a_stale_restore_leaves_the_state_of_the_tpm`.
 
+**Attacks.** An abandoned migration left the TPM's word behind, and a stale restore took it. A TPM is now refused while its QEMU lacks a ticket for any disk.
+
 ## A long migration left a TPM dead
 
 The target's swtpm opens its file only at the switchover. After ten minutes its word had lapsed, the migration succeeded, and every save of the TPM failed.
-Now a word that names a ticket does not age while a live guest has taken one that was left within 30 s of it, and has yet to arrive. Test: `test_the_word_for_a_tpm_lasts_as_long_as_its_migration`.
+Now a TPM can still take it while a live guest has taken one that was left within 30 s of it, and has yet to arrive. Test: `test_the_word_for_a_tpm_lasts_as_long_as_its_migration`.
 
 ## A takeover killed an swtpm on the mount
 

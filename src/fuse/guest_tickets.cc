@@ -138,7 +138,7 @@ bool is_outdated(const Credential& left, Handle& handle) {
 
 // swtpm opens its file only once its QEMU has connected. A QEMU that arrives sends it the state,
 // and that is saved at once, before any disk has been judged.
-enum class QemuOfATpm { none, has_its_disks, arrives };
+enum class QemuOfATpm { none, has_its_disks, arrives, lacks_a_ticket };
 
 Task<QemuOfATpm> find_qemu_of(Request request, Process tpm) {
   Host& host = request.filesystem.host;
@@ -149,6 +149,7 @@ Task<QemuOfATpm> find_qemu_of(Request request, Process tpm) {
   for (const ProcessLink& link : *links) {
     if (link.peer == 0) continue;
     const Process peer{link.peer, link.peers_birth};
+    if (host.link_watch().is_waiting(peer)) co_return QemuOfATpm::lacks_a_ticket;
     const Program program =
         co_await request.filesystem.programs.identify_a_bystander(peer.id, request.header.uid);
     const bool may_arrive = program == Program::incoming_guest || program == Program::unknown;
@@ -162,7 +163,9 @@ Task<Credential> credential_of_a_tpm(Request request, Opening& opening, Process 
   Host& host = request.filesystem.host;
   const QemuOfATpm qemu = co_await find_qemu_of(request, tpm);
   if (qemu == QemuOfATpm::none || host.link_watch().has_arrived(tpm)) co_return has_read_nothing;
-  const std::optional<Credential> left = host.vouchers().take(opening.handle->id(), tpm);
+  // Then a word for the TPM was left for an earlier QEMU, which has used up those for the disks.
+  if (qemu == QemuOfATpm::lacks_a_ticket) co_return Credential::missing();
+  const std::optional<Credential> left = host.vouchers().take_late(opening.handle->id(), tpm);
   if (left && !is_outdated(*left, *opening.handle)) co_return *left;
   co_return qemu == QemuOfATpm::arrives ? Credential::missing() : has_read_nothing;
 }

@@ -57,7 +57,16 @@ Status LeftVouchers::leave(FileId file, Credential credential) {
 
 void LeftVouchers::cancel(FileId file) { erase({file, std::nullopt}); }
 
+bool LeftVouchers::has(FileId file) const {
+  const auto found = left_.find({file, std::nullopt});
+  return found != left_.end() && found->second.time_left > 0s;
+}
+
 std::optional<Credential> LeftVouchers::take(FileId file, Process process) {
+  return has(file) || left_.contains({file, process}) ? take_late(file, process) : std::nullopt;
+}
+
+std::optional<Credential> LeftVouchers::take_late(FileId file, Process process) {
   if (const auto own = left_.find({file, process}); own != left_.end())
     return own->second.credential;
   const auto found = left_.find({file, std::nullopt});
@@ -83,9 +92,11 @@ void LeftVouchers::age(const Volume& volume) {
            });
   };
   for (auto [key, left] : before) {
-    if (!belongs_to_an_arrival(left)) left.time_left -= std::max<Duration>(passed, 0s);
+    const bool is_awaited = belongs_to_an_arrival(left);
+    left.time_left -= std::max<Duration>(passed, 0s);
     // In another history, its file's id may be that of any other.
-    if (left.time_left <= 0s || left.credential.history != volume.lineage().history) {
+    if ((left.time_left <= 0s && !is_awaited) ||
+        left.credential.history != volume.lineage().history) {
       erase(key);
     } else {
       std::ignore = keep(key, left);

@@ -3,8 +3,8 @@
 // Each goes to one process, and lapses after ten minutes of this host's heartbeats, so a stall does
 // not use it up. Each is a saved record, and so outlasts the daemon.
 //
-// A TPM takes its own only at the switchover. So a ticket does not age while a guest is arriving
-// with one that was left at the same time.
+// A TPM takes its own only at the switchover. So a ticket that has lapsed is kept for take_late()
+// while a guest is arriving with one that was left at the same time.
 #pragma once
 
 #include <map>
@@ -27,8 +27,9 @@ class LeftVouchers {
   void cancel(FileId file);  // likewise
   // The same process gets it again, as after a probe of the image or a restart of the daemon.
   std::optional<Credential> take(FileId file, Process process);
+  std::optional<Credential> take_late(FileId file, Process process);
   void use_up(FileId file, Process process) { erase({file, process}); }  // it has held the file
-  bool has(FileId file) const { return left_.contains({file, std::nullopt}); }  // for the next
+  bool has(FileId file) const;                                           // for the next
   // Call it before the first take() of each incarnation, and then about once a second.
   void age(const Volume& volume);
 

@@ -83,6 +83,11 @@ bool LinkWatch::has_arrived(Process process) const {
   return found != guests_.end() && found->second->has_arrived();
 }
 
+bool LinkWatch::is_waiting(Process process) const {
+  const auto found = guests_.find(process);
+  return found != guests_.end() && found->second->is_waiting();
+}
+
 void LinkWatch::save(Guest& guest) {
   guest.history.has_arrived = guest.has_arrived();
   if (guest.history == guest.saved) return;

@@ -1,5 +1,6 @@
 """swtpm saves whatever state its QEMU brings, so it is judged by that QEMU."""
 
+import pytest
 from cast import fence, vouch
 from mounted import MiB
 from processes import wait_until
@@ -20,18 +21,21 @@ def restore(site, host, path):
 
 
 @either_way
-def test_a_stale_restore_leaves_the_state_of_the_tpm(cast, tmp_path, exported):
+@pytest.mark.parametrize("a_word_is_left", [False, True])
+def test_a_stale_restore_leaves_the_state_of_the_tpm(cast, tmp_path, exported, a_word_is_left):
     site = Site(cast, exported)
     here, there = site.lab.hosts
     save(site.guest, tmp_path / "saved")
     later = site.boot(here)
+    if a_word_is_left:
+        site.target(there, here).kill()
     assert later.counts() and later.counts() and later.qemu.writes("B", MiB)
     later.quit()
     site.lab.wait_for_release("tpm")
     stale = restore(site, there, tmp_path / "saved")
     assert not stale.qemu.writes("X", MiB)
     stale.kill()
-    assert site.boot(here).counter() == 3
+    assert site.boot(there).counter() == 3
 
 
 def test_a_restore_with_both_tickets_counts_on(cast, tmp_path):
