@@ -191,6 +191,7 @@ The reviewers and testers that the journal mentions were models.
 - [A review of the array's side, and of the fault tests that it changed](reviews/reviews-of-the-array.md)
 - [The fault tests that changed with the two deadlines, the keeper and resuming](reviews/reviews-of-changed-tests.md)
 - [Verdicts on the fault tests that changed later](reviews/changed-tests.md)
+- [Verdicts on the tests that changed with the fixes of backups](reviews/changed-tests-of-backups.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)
 - [The third independent check](reviews/third-check.md)

@@ -489,3 +489,7 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A domain that only read a volume was not resumed](vm-reader-is-not-resumed.md)
 - [A recovery booted the base of a new overlay](vm-recovery-boots-a-base.md)
 - [Settings with a byte order mark started no domain](vm-settings-with-a-byte-order-mark.md)
+- [A repeated `receive` cut the image that it had received](repeated-receive-cuts-the-image.md)
+- [A group's snapshot kept all its images while it waited for a `receive`](group-keeps-its-images-beside-a-receive.md)
+- [A rollback or `receive` that failed late did not tell of its change](late-failure-hides-a-change.md)
+- [Before `atsfs upgrade`, a rollback does not go on through a crash](rollback-gives-up-before-an-upgrade.md)

@@ -55,7 +55,11 @@ Task<Status> Draft::commit() {
                    status.error().message);
   }
   const Status shrunk = co_await shrink_by_command(file_, status ? row_.size : size_before);
-  co_return status&& row_.size < size_before ? shrunk : status;
+  if (!status || shrunk || row_.size >= size_before) co_return status;
+  co_return fail(
+      shrunk.error().code == Code::fenced ? Code::fenced : Code::io,
+      "{}. '{}' was received, but the image may not have shrunk to it. A rollback does that",
+      shrunk.error().message, row_.name);
 }
 
 Task<Status> Draft::write_table() {

@@ -163,6 +163,10 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   if (files.empty()) co_return ok();
   std::vector<Semaphore::Permit> turns;
   for (Content* file : files) {
+    // A draft has the turn for long, and the group's other leases must not be kept all that time.
+    if (files.size() > 1 && epochs_of(*file).has_a_draft())
+      co_return fail(Code::busy,
+                     "`atsfs receive` is changing one of these files; wait for its end");
     CO_ASSIGN(Semaphore::Permit turn, co_await take_turn_at(*file));
     turns.push_back(std::move(turn));
   }

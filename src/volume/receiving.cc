@@ -6,6 +6,7 @@
 #include "map/draft.h"
 #include "map/headroom.h"
 #include "map/snapshots.h"
+#include "volume/rollback.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {
@@ -68,12 +69,14 @@ class Receiver {
               co_await read_snapshot_table(context_.session, order_.image));
     const auto made = std::ranges::find(table.snapshots, order_.request, &SnapshotRow::request);
     if (made != table.snapshots.end()) co_return co_await finish_shrinking(*made);
+    const bool was_deleted_since = table.find_past(order_.request) != nullptr;
+    if (was_deleted_since && !check_is_held()) co_return fail(cut_off_in_doubt());
     CO_TRY(check_is_held());
     const Duration deadline = context_.deadline(wait_for_a_close);
     while (!check_is_alone() && !context_.has_passed(deadline))
       CO_TRY(co_await context_.session.sleep(gap_between_looks));
     CO_TRY(check_is_alone());
-    co_return co_await receive();
+    co_return co_await receive(was_deleted_since);
   }
 
  private:
@@ -112,20 +115,29 @@ class Receiver {
     co_return co_await shrink_by_command(*pass, made.size);
   }
 
-  Task<Status> receive() {
+  // An earlier commit may have grown it. If there is data, that commit was made, and the table has
+  // forgotten its snapshot.
+  Task<Status> take_back_growth(Content& file) {
+    CO_ASSIGN(const bool loses_nothing, co_await has_only_zeros_from(file, order_.size_before));
+    if (!loses_nothing) co_return fail(cut_off_in_doubt());
+    co_return co_await shrink_by_command(file, order_.size_before);
+  }
+
+  Task<Status> receive(bool was_made) {
     Spool spool(*spool_);
     CO_TRY(co_await spool.refill());
     CO_ASSIGN(StreamDecoder decoder, StreamDecoder::begin(std::bind_front(&Spool::take, &spool)));
     const StreamHeader header = decoder.header();
+    const SnapshotRow row{.size = header.size,
+                          .identity = header.identity,
+                          .request = order_.request,
+                          .name = header.name};
+    if (was_made) co_return co_await finish_shrinking(row);
     CO_ASSIGN(const Pass pass, co_await image_.begin_change(handle_.user()));
-    if (order_.is_repeated && pass->size() == header.size)  // an earlier commit may have grown it
-      CO_TRY(co_await shrink_by_command(*pass, order_.size_before));
+    if (order_.is_repeated && pass->size() == header.size) CO_TRY(co_await take_back_growth(*pass));
     CO_TRY(co_await make_room_for_snapshots(context_, pass->root().has_index() ? 0 : 2));
 
-    Draft draft(*pass, {.size = header.size,
-                        .identity = header.identity,
-                        .request = order_.request,
-                        .name = header.name});
+    Draft draft(*pass, row);
     CO_TRY(co_await draft.begin([this] { return check_is_alone(); }));
     if (header.has_base()) {
       CO_TRY(co_await check_base(pass->map()->epochs().table(), header));

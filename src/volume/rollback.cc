@@ -42,18 +42,6 @@ Task<Status> admit_saved_memory(Image& image, SnapshotIdentity snapshot) {
   });
 }
 
-Task<Result<bool>> has_only_zeros_from(Content& file, uint64_t offset) {
-  for (Bytes bytes(block_bytes); offset < file.size(); offset += block_bytes) {
-    const Result<uint64_t> data = co_await file.seek(offset, true);
-    if (failed_with(data, Code::no_more_data)) break;
-    CO_ASSIGN(offset, data);
-    const iovec into = as_iovec(bytes);
-    CO_TRY(co_await file.read(offset, {&into, 1}));
-    if (!is_all_zeros(bytes)) co_return false;
-  }
-  co_return true;
-}
-
 class Rollback {
  public:
   Rollback(ImageContext& context, Images& images, Aim aim, SnapshotCall call)
@@ -68,7 +56,7 @@ class Rollback {
     const Status status = co_await run_through(*handle, locks);
     const Status closed = co_await handle->close();
     co_await locks.release();
-    if (!failed_with(status, Code::busy)) co_return status ? closed : status;
+    if (!failed_with(status, Code::busy)) co_return own_up(status ? closed : status);
     CO_ASSIGN(const Verdict late, co_await judge_by_the_disk(false));
     if (late) co_return *late;
     co_return fail(Code::busy, "it cannot be rolled back while it is in use: {}",
@@ -81,6 +69,13 @@ class Rollback {
     Semaphore::Permit step;
     Pass pass;
   };
+
+  // A bare error would pass for a refusal.
+  Status own_up(Status status) const {
+    if (status || !has_changed_it_) return status;
+    return fail(status.error().code, "{}. The rollback may have been made; run it again",
+                status.error().message);
+  }
 
   // Each tenure that changes a file counts once, so only the rollback's own host can have written.
   bool may_be_unfinished(const SnapshotTable& table, const RootPage& root, Epoch begun) const {
@@ -145,7 +140,13 @@ class Rollback {
     CO_TRY(co_await image.begin_change(handle.user(), spares));
     CO_ASSIGN(const Alone alone, co_await have_it_alone(handle));
     const SnapshotKey key{aim_.snapshot.epoch, aim_.snapshot.identity};
-    CO_TRY(co_await roll_back(*alone.pass, aim_.name, call_.request, key));
+    Content& file = *alone.pass;
+    const Epochs& epochs = file.map()->epochs();
+    auto state = [&] { return std::pair(epochs.table().branches, file.root().size); };
+    const auto before = state();
+    const Status made = co_await roll_back(file, aim_.name, call_.request, key);
+    has_changed_it_ = epochs.is_settled() && state() != before;  // of a doubt, `made` tells
+    CO_TRY(made);
     CO_TRY(co_await admit_saved_memory(image, aim_.snapshot.identity));
     co_return co_await context_.tidy_queue.announced();
   }
@@ -168,6 +169,7 @@ class Rollback {
     const Verdict verdict = judge(table, file.root());
     const PastRequest* const made = table.find_past(call_.request);
     if (verdict || !made) co_return verdict;
+    has_changed_it_ = true;
     // Any write opens a version in the new epoch, but so may the scrub after a crash.
     const bool is_unwritten = file.root().newest_epoch < made->epoch;
     if (!is_unwritten) {
@@ -185,9 +187,22 @@ class Rollback {
   Images& images_;
   const Aim aim_;
   const SnapshotCall call_;
+  bool has_changed_it_ = false;
 };
 
 }  // namespace
+
+Task<Result<bool>> has_only_zeros_from(Content& file, uint64_t offset) {
+  for (Bytes bytes(block_bytes); offset < file.size(); offset += block_bytes) {
+    const Result<uint64_t> data = co_await file.seek(offset, true);
+    if (failed_with(data, Code::no_more_data)) break;
+    CO_ASSIGN(offset, data);
+    const iovec into = as_iovec(bytes);
+    CO_TRY(co_await file.read(offset, {&into, 1}));
+    if (!is_all_zeros(bytes)) co_return false;
+  }
+  co_return true;
+}
 
 Task<Status> make_rollback(ImageContext& context, Images& images, Locks& locks, Aim aim,
                            SnapshotCall call) {

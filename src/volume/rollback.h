@@ -14,6 +14,11 @@
 
 namespace atsfs {
 
+class Content;
+
+// Whether cutting the file there would lose no data.
+Task<Result<bool>> has_only_zeros_from(Content& file, uint64_t offset);
+
 // For Snapshots::roll_back().
 Task<Status> make_rollback(ImageContext& context, Images& images, Locks& locks, Aim aim,
                            SnapshotCall call);

@@ -109,13 +109,15 @@ def test_a_socket_serves_reads_behind_more_waiting_writes_than_it_has_memory_for
     wait_until(lambda: all(status() == 0 for status in writes), "the writes", 120)
 
 
-def test_a_receive_outlasts_a_wait_for_space(cast):
+@pytest.mark.parametrize("starved", ["writes", "table"])
+def test_a_receive_outlasts_a_wait_for_space(cast, starved):
     lab, image = small_lab(cast, region_size="256M")  # so that the peer has room for the whole copy
     host, peer = lab.hosts
     image.write_bytes(pattern("image", 16 * MiB + MiB // 2))
     stream, copy = send(take(image, "a")), host.mount / "copy"
     copy.touch()
-    take(copy, "empty")  # so that the writes starve, and not its table
+    if starved == "writes":
+        take(copy, "empty")
     with subprocess.Popen([program("atsfs"), "receive", copy], stdin=subprocess.PIPE) as receiver:
         try:
             receiver.stdin.write(stream[:-1])
@@ -125,8 +127,9 @@ def test_a_receive_outlasts_a_wait_for_space(cast):
             starve(cast, lab)
             receiver.stdin.write(stream[-1:])
             receiver.stdin.close()
-            wait_until(lambda: lab.json("inspect", lab.url, "snapshots", "/copy")["records"][0]["fields"]["branches"],
-                       "its draft to begin", 120)
+            if starved == "writes":
+                table = "inspect", lab.url, "snapshots", "/copy"
+                wait_until(lambda: lab.json(*table)["records"][0]["fields"]["branches"], "its draft to begin", 120)
             with pytest.raises(subprocess.TimeoutExpired):
                 receiver.wait(3)
         finally:
