@@ -66,7 +66,8 @@ def test_a_group_that_waits_for_a_receive_keeps_no_other_image(make_lab):
         return lab.json("inspect", lab.url, "lease", "/group/other")["records"][0]["fields"]["tenure"]
 
     with Receiver(copy, send(f"{image}@new", "old")) as receiver:
-        assert receiver.go_on_for(lab, host, 32, count=1)
+        past_the_journals = lab.json("inspect", lab.url, "root", "/group/copy")["records"][-1]["sector"] + 8
+        assert receiver.go_on_for(lab, host, 32, count=1, sectors=f"{past_the_journals}+{2**30}")
         lab.wait_for_release("group/other")
         before = tenure()
         with subprocess.Popen([host.program, "snapshot", "create", "-r", f"{copy.parent}@all"]) as group:
