@@ -86,7 +86,9 @@ def is_expected(history, entry):
 
 
 def is_a_guests(handle, entry):
-    earlier = {other.kind for other in handle.requests if other.ok and other.end <= entry.start}
+    """The daemon forgets a guest whose process has ended, unless its lock on byte 101 stays."""
+    earlier = {other.kind for other in handle.requests
+               if other.ok and other.end <= entry.start and other.target != "ends_at_once"}
     return "start_qemu" in earlier or ("lock" in earlier and "close" not in earlier)
 
 

@@ -306,6 +306,16 @@ def full_array_gives_a_guest_no_eio(story, falsified):
 
 
 @STORIES.of("P8", progress.check_errors)
+def full_array_may_give_eio_once_a_guests_process_has_ended(story, falsified):
+    image = story.holder("h0")
+    image.do("start_qemu", target="ends_at_once")
+    if falsified:
+        image.do("lock")
+    story.fault("run_out_of_space", "h0", 2)
+    image.write(error="EIO", offset=1 << 40)
+
+
+@STORIES.of("P8", progress.check_errors)
 def full_array_leaves_no_doubt_of_a_size_that_another_has_synced(story, falsified):
     earlier = story.holder("h0")
     earlier.do("fsync")

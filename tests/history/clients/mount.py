@@ -208,13 +208,13 @@ class Image(contextlib.AbstractContextManager):
             yield self
 
     def as_a_guest(self):
-        with self._request("start_qemu"):
+        with self._request("start_qemu", target="ends_at_once"):
             pass_to_a_guest(self.descriptor)
         return self
 
     def as_a_target(self):
         """A QEMU with -incoming, which takes the ticket that was left on its host."""
-        with self._request("start_qemu"):
+        with self._request("start_qemu", target="ends_at_once"):
             pass_to_a_target(self.descriptor)
         return self
 
