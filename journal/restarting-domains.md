@@ -63,7 +63,7 @@ Peers leave a live host's domains to it, since only it can tell a guest that has
 | running, silent | Its host holds its disk, with a heartbeat or without. |
 | lost | Its host was taken over or has rebooted, and nobody has written its disk since. |
 | paused | It has arrived on a live host, and has yet to run. |
-| outdated | Its disks changed, and the new XML was never written. |
+| outdated | Its disks changed, and the new XML was never written. Or another domain of its host has got one of them. |
 | starting | A host has claimed it. |
 | failed | A start has failed. That host leaves it to the others, and tries again after 30 s. |
 | stopped | Its disks were released cleanly, so it is not recovered. |

@@ -1,7 +1,8 @@
 """Keeps each running domain's XML on its volumes, as .domains/HOST/NAME.xml, for when HOST dies.
 
 Each host writes only in its own directory, so a stale domain cannot replace the XML of the real one.
-It renames the XML to NAME.outdated from a change of the disks until the new one is written.
+It renames the XML to NAME.outdated from a change of the disks until the new one is written, and
+for good once another of its domains has one of the disks.
 The exception is recovery.py, which leaves these:
 
     HOST/NAME.starting   HOST has claimed the domain, by renaming its XML to this
@@ -14,8 +15,9 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 from xml.etree import ElementTree
+from xml.etree.ElementTree import Element
 
-from .domains import written_images
+from .domains import running_names, shared_disks, written_images
 
 DIRECTORY = ".domains"
 KEPT, STARTING, FAILED, MOVED = ".xml", ".starting", ".failed", ".moved"
@@ -78,9 +80,23 @@ def outdate_unless_of(mountpoint: str, host: str, name: str, images: dict[str, s
             path.rename(path.with_suffix(OUTDATED))
 
 
+def outdate_former_users(mountpoint: str, host: str, domain: Element) -> None:
+    """A lease names only a host, so this domain's hold would vouch for any XML here that has its disk."""
+    taken, running = {os.path.normpath(image) for image in written_images(domain).values()}, running_names()
+    with directory_on(mountpoint) as directory:
+        for path in list(Path(directory, host).glob("*")):
+            if path.suffix != FAILED and (path.suffix != KEPT or path.stem in running):
+                continue
+            with contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
+                former = ElementTree.parse(path).getroot()
+                if any(os.path.normpath(image) in taken and disk not in shared_disks(former)
+                       for disk, image in written_images(former).items()):
+                    path.rename(path.with_suffix(OUTDATED))
+
+
 def drop(mountpoint: str, host: str, name: str) -> None:
     with directory_on(mountpoint) as directory:
-        for kind in (OUTDATED, KEPT):
+        for kind in (KEPT, OUTDATED):  # in this order, since another domain may be outdating it
             Path(directory, host, name + kind).unlink(missing_ok=True)
 
 
@@ -89,6 +105,12 @@ def is_of(path: str | Path, uuid: str | None) -> bool:
         return ElementTree.parse(path).findtext("uuid") == uuid
     except (FileNotFoundError, NotADirectoryError, ElementTree.ParseError):
         return False
+
+
+def note_return(mountpoint: str, host: str, name: str, uuid: str | None) -> None:
+    with directory_on(mountpoint) as directory:
+        if is_of(path := Path(directory, host, name + MOVED), uuid):
+            path.unlink(missing_ok=True)
 
 
 def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None) -> None:

@@ -96,6 +96,10 @@ def written_images(domain: Element) -> dict[str, str]:
     return images
 
 
+def shared_disks(domain: Element) -> set[str | None]:
+    return {target.get("dev") for target in domain.iterfind("devices/disk[shareable]/target")}
+
+
 def used_images(domain: Element) -> list[str]:
     """Also those that it only reads: backing images, CD-ROMs and firmware."""
     paths = [*written_images(domain).values(), *map(path_of, domain.iterfind("devices/disk//source")),

@@ -77,6 +77,7 @@ class Run:
         self.places: set[Place] = set()  # where it may have an XML
         self.kept: dict[Place, tuple[bytes, int]] = {}  # what was written, and its inode
         self.swept: set[Place] = set()  # where no other host has the XML any more
+        self.arrived: set[str] = set()  # the disks whose tickets note_arrival() has looked at
         self.recheck_at = 0.0
         self.failed_ends = 0
         self.labelled: set[str] = set()
@@ -171,8 +172,19 @@ class Run:
         finally:  # on a full volume too
             for place in held - self.swept:
                 definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"))
+                definitions.outdate_former_users(*place, domain)
                 self.swept.add(place)
+        self.note_arrival(domain, uses)
         self.drop_definitions(self.places - places)
+
+    def note_arrival(self, domain: Element, uses: dict[str, Use]) -> None:
+        """One that has come back paused holds nothing, so only its ticket tells it from a stale twin."""
+        for disk, image in written_images(domain).items():
+            if uses[disk].ticket and disk not in self.arrived:
+                answer = self.answers[image]
+                if uses[disk].ticket == ask_about_image(answer, "last_ticket").get("ticket"):
+                    definitions.note_return(answer["mountpoint"], answer["host"], self.name, domain.findtext("uuid"))
+                self.arrived.add(disk)
 
     def drop_definitions(self, places: set[Place]) -> None:
         for place in places:

@@ -25,9 +25,6 @@ class KeptDomain:
     def evidence(self) -> Evidence:
         return Evidence.of(self.xml)
 
-    def shared_disks(self) -> set[str | None]:
-        return {target.get("dev") for target in self.domain.iterfind("devices/disk[shareable]/target")}
-
     def path(self, directory: str, host: str = "", kind: str = "") -> Path:
         return Path(directory, host or self.host, self.name + (kind or self.kind))
 

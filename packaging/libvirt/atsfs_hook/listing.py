@@ -19,10 +19,10 @@ def state_of(kept: KeptDomain, host_state: str | None, holders: set[str | None],
         return "failed"
     if kept.kind == STARTING:
         return "starting" if host_state == "live" else "lost"
-    if kept.host in holders:
-        return "running" if host_state == "live" else "silent"
     if kept.kind == OUTDATED:
         return "outdated"
+    if kept.host in holders:
+        return "running" if host_state == "live" else "silent"
     if not any(holders) and not is_lost and any(use.ticket for use in kept.evidence().disks.values()):
         return "paused" if host_state == "live" else "lost"  # it has arrived, and has yet to run
     return "lost" if is_lost else "stopped"

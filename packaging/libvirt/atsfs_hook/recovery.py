@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from .commands import ask_about_image, can_migrate
 from .definitions import DIRECTORY, FAILED, KEPT, MOVED, OUTDATED, STARTING, directory_on, write
-from .domains import VIRSH, running_names
+from .domains import VIRSH, running_names, shared_disks
 from .evidence import CHANGED, LOST, SILENT, WAITING, Evidence, Use, judge_disk, this_boot
 from .kept_domains import KeptDomain, domains_of, hosts_with_definitions, states_of_hosts
 
@@ -67,7 +67,7 @@ def judge(kept: KeptDomain, answers: dict[str, dict]) -> Outcome | dict[str, Use
     """The obstacle, or else the evidence by which its claim can be judged again."""
     known, verdicts, uses = kept.evidence().disks, {}, {}
     for disk, answer in answers.items():
-        use, is_shared = known.get(disk, Use()), disk in kept.shared_disks()
+        use, is_shared = known.get(disk, Use()), disk in shared_disks(kept.domain)
         hosts = {kept.host, use.host or kept.host}
         lease = lease_of(answer, hosts)
         if lease["holder"] and not (is_shared and lease["holder"] == answer["host"]):
@@ -75,7 +75,9 @@ def judge(kept: KeptDomain, answers: dict[str, dict]) -> Outcome | dict[str, Use
         verdicts[disk] = judge_disk(use, lease, hosts, is_shared)
         uses[disk] = use if verdicts[disk] == SILENT else Use(answer["host"], answer["inode"], tenure=lease["tenure"])
     said = set(verdicts.values())
-    if kept.kind == OUTDATED or (CHANGED in said and said & {LOST, WAITING}):
+    # A failed start that noted nothing may be what has released the disks.
+    is_unexplained = kept.kind == FAILED and all(use.tenure is None for use in known.values())
+    if kept.kind == OUTDATED or (CHANGED in said and (is_unexplained or said & {LOST, WAITING})):
         changed = [kept.images()[disk] for disk in verdicts if verdicts[disk] == CHANGED]
         reason = f"{changed[0]} was released, written or replaced" if changed else "its disks were changed"
         return Outcome("failed", f"{reason} after its XML was kept, so a boot could ruin a disk. Correct the disks in "
