@@ -142,8 +142,10 @@ Task<Status> remember_former_host(HostSession& session, SlotIndex index, SlotRec
 
 Task<Status> remember_loose_sessions(HostSession& session, SlotRecord own) {
   const Initiator initiator = session.device().initiator();
-  if (!has_the_table(session) || initiator.loose_sessions == 0) co_return ok();
+  if (initiator.loose_sessions == 0) co_return ok();
   own.state = SlotState::recovered;
+  // Also before the upgrade, since a joiner believes every unmount. Older versions never look here.
+  own.features_in_use = own.features_in_use | Features::of(Feature::initiator_names);
   own.initiator = initiator.name;
   own.ports = initiator.ports;
   co_return co_await remember(session, own, {session.self().slot, own.number + 1});

@@ -50,11 +50,13 @@ std::optional<std::string> find_unrecorded_host(const NameHistory& history, cons
   const LivesSeen& seen = history.seen;
   if (history.recorded == always || (seen.saw_the_feature && history.recorded != never))
     return std::nullopt;
-  for (const SlotRecord& slot : history.slots) {
+  for (size_t index = 0; index < history.slots.size(); ++index) {
+    const SlotRecord& slot = history.slots[index];
     const bool is_own = slot.machine_id == machine_id || use.own_keys.contains(Key{slot.key});
     if (is_own || is_lost(slot) || seen.has(slot) || is_a_command(slot.name)) continue;
-    if (was_fenced(slot, host, use) && (history.recorded == never || !records_its_name(slot)))
-      return slot.name;
+    const bool has_a_record =
+        records_its_name(slot) && (history.recorded != never || index >= most_slots);
+    if (was_fenced(slot, host, use) && !has_a_record) return slot.name;
   }
   for (uint32_t index = 0; index < most_slots; ++index) {
     for (uint32_t next = history.slots[index].number; next > seen.latest[index].number + 1;

@@ -136,9 +136,15 @@ Task<Status> rebuild_lease(Job job, const FileEvidence& evidence, const Notes& n
   const uint64_t protected_since =
       notes.latest(NoteKind::date_of_protection, lease.generation).version;
   const bool is_being_written = lease.writer && !lease.background;
-  lease.is_protected = lease.in_use && !is_being_written &&
-                       (protected_since > known.stamp.version ||
-                        (known.record.is_protected && known.record.generation == lease.generation));
+  // Only an `unprotect` lets a later tenure write. A `protect` after that has a later date.
+  const bool was_unprotected = job.reader.superblock().features.has(Feature::dated_rights) &&
+                               evidence.root &&
+                               evidence.root->file.generation == lease.generation &&
+                               evidence.root->last_writers_tenure > known.record.tenure;
+  const bool is_remembered =
+      known.record.is_protected && known.record.generation == lease.generation && !was_unprotected;
+  lease.is_protected =
+      lease.in_use && !is_being_written && (protected_since > known.stamp.version || is_remembered);
   // Nobody knows when the writer went.
   if (lease.awaits_release && !lease.writer) keep_for_successor(lease, successor_wait, job.context);
   const uint64_t version = std::max(

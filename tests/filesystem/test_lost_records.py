@@ -7,6 +7,8 @@ import pytest
 from cast import outcome
 from test_mending import spoil
 
+from processes import wait_until
+
 WRITE = "with opened('image', os.O_RDWR) as f: os.pwrite(f, b'X', 0)"
 
 
@@ -49,3 +51,29 @@ def test_a_handoff_outlasts_its_source_and_its_lease(cast):
         (third.mount / "image").write_bytes(b"X")
     assert refusal.value.errno == errno.EBUSY
     assert outcome(cast.program(target.mount), WRITE, 60) is None
+
+
+def test_an_image_that_was_unprotected_and_written_is_not_protected_again(cast):
+    lab = cast.lab(stale_window="8s")
+    host, peer = lab.hosts
+    (host.mount / "image").write_bytes(b"template")
+    lab.wait_for_release("image")
+    lab.atsfs("protect", host.mount / "image")
+    lab.atsfs("unprotect", peer.mount / "image")
+    (peer.mount / "image").write_bytes(b"disk")
+    peer.stop()
+    spoil(lab, "lease", "/image")
+    (host.mount / "image").write_bytes(b"other")
+
+
+def test_a_joiner_takes_no_name_beside_slots_that_cannot_be_mended(cast):
+    lab = cast.lab(hosts=1, stale_window="8s")
+    host, = lab.hosts
+    page = lab.json("inspect", lab.url, "slot", host.name)["records"][0]["sector"] & ~7
+    host.stop()
+    fault = lab.san.fault("medium-error", sectors=f"{page}+8")
+    host.start(wait=False)
+    wait_until(lambda: host.is_mounted() or not host.is_running(), "its verdict", 300)
+    assert "could not be mended, and one may be of another host" in host.log_text()
+    lab.san.clear(fault)
+    host.start()

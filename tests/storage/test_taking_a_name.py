@@ -128,8 +128,8 @@ def finds_every_copy_destroyed(story):
     return finds_the_slot_reused_and_its_copy_destroyed(story, pages=2)
 
 
-def follows_an_unmount_with_a_path_down(story):
-    machine = story.owner()
+def follows_an_unmount_with_a_path_down(story, machine=None):
+    machine = machine or story.owner()
     guest = story.queue_writes_of(machine)
     story.san.fault("cut-off", host="kvm1", portal=1)
     story.san.clear(story.stalls[1])
@@ -137,6 +137,10 @@ def follows_an_unmount_with_a_path_down(story):
     machine.stop()
     assert story.inspect("slot", "kvm1")["state"] == "left"
     return story.spare()
+
+
+def follows_one_before_the_upgrade(story):
+    return follows_an_unmount_with_a_path_down(story)
 
 
 # Each story, how its volume differs, and the words of the refusal.
@@ -150,6 +154,7 @@ TABLE = [
     (finds_the_slot_reused_and_its_copy_destroyed, {"slots": 2}, NO_PORTAL),
     (finds_every_copy_destroyed, {"slots": 2}, "are damaged"),
     (follows_an_unmount_with_a_path_down, {}, NO_PORTAL),
+    (follows_one_before_the_upgrade, {"older": "c9a541fd"}, NO_PORTAL),
 ]
 
 
@@ -166,6 +171,15 @@ def test_no_old_write_lands_when_a_machine(cast, tmp_path_factory, array, tell, 
         assert refusal in machine.log_tail(1)
         assert machine.mounts_once_vouched_for()
     (machine.seen_at / "other").write_text("served")
+
+
+def test_such_an_unmount_hinders_neither_its_own_machine_nor_another_name(cast, tmp_path_factory):
+    story = Story(cast, tmp_path_factory.mktemp("site"), "nexus", older=built_from("c9a541fd"))
+    machine = story.owner()
+    follows_an_unmount_with_a_path_down(story, machine)
+    assert story.machine("peer", "peer").mounts()
+    machine.url = story.urls[1]
+    assert machine.mounts()
 
 
 def wait_for_its_notes(story, machine):
