@@ -129,6 +129,7 @@ Task<Status> remember_former_host(HostSession& session, SlotIndex index, SlotRec
                                   uint64_t machine_id) {
   const bool is_its_own = slot.initiator != 0 ? slot.initiator == session.device().initiator().name
                                               : slot.machine_id == machine_id;
+  if (may_have_left_sessions(slot) && !is_its_own) slot.state = SlotState::recovered;
   if (is_lost(slot)) slot = loss_up_to({index, slot.number});
   if (is_its_own) slot.initiator = slot.ports = 0;
   const bool may_resume = slot.state == SlotState::recovered &&

@@ -8,6 +8,7 @@
 #include "cluster/feature_switch.h"
 #include "cluster/former_hosts.h"
 #include "cluster/reservation.h"
+#include "layout/former_hosts.h"
 
 namespace atsfs {
 namespace {
@@ -187,7 +188,8 @@ bool Membership::has_our_initiator_name(const SlotRecord& record) const {
 // initiator name need not reach a port that only they had.
 Task<> Membership::clear_former_owners() {
   auto is_former_owner = [&](const SlotRecord& record) {
-    return record.state == SlotState::recovered && has_our_initiator_name(record);
+    return (record.state == SlotState::recovered || may_have_left_sessions(record)) &&
+           has_our_initiator_name(record);
   };
   std::vector<Sector> places = co_await find_former_owners(session_);
   for (const Peer& peer : registry_.peers()) {

@@ -148,7 +148,8 @@ Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::str
   const std::vector<SlotRecord> slots = with_hosts_from_events(history);
   for (uint64_t index = 0; index < slots.size(); ++index) {
     const SlotRecord& slot = slots[index];
-    const bool has_left_nothing = slot.state == SlotState::empty || slot.state == SlotState::left;
+    const bool has_left_nothing = slot.state == SlotState::empty ||
+                                  (slot.state == SlotState::left && !may_have_left_sessions(slot));
     const bool was_here = slot.machine_id == machine_id;
     if (has_left_nothing || (was_here && slot.initiator != use.name)) continue;
     if (index < history.slots.size() && is_lost(slot)) continue;

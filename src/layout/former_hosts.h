@@ -30,6 +30,12 @@ inline bool may_have_left_a_name(const SlotRecord& slot) {
   return slot.state == SlotState::recovered && (slot.initiator != 0 || !records_its_name(slot));
 }
 
+// 3b9bbe59 does not enter itself in the table if it unmounts with a path down.
+inline bool may_have_left_sessions(const SlotRecord& slot) {
+  return slot.state == SlotState::left && slot.initiator != 0 &&
+         !slot.known_features.has(Feature::dated_rights);
+}
+
 // A slot that was mended or repaired with no copy to go by, or a loss_up_to() in the table.
 inline bool is_lost(const SlotRecord& slot) {
   return slot.state != SlotState::empty && slot.key == 0 && !records_its_name(slot);

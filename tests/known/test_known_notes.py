@@ -30,11 +30,12 @@ def copied_image(lab):
     return host.mount / "image", lab.json("inspect", lab.url, "inode", "/image")["records"][0]["sector"]
 
 
-@known_issue("that release records no such unmount, and a joiner believes every unmount")
+@known_issue("that release reuses the slot, and keeps no copy of it")
 def test_no_write_lands_that_an_older_host_left_at_its_unmount(cast, tmp_path_factory):
     older = built_from("3b9bbe59")
     story = Story(cast, tmp_path_factory.mktemp("site"), "initiator", older=older)
-    spare, peer = follows_an_unmount_with_a_path_down(story, story.owner(older=older)), story.machine("peer", "peer")
+    spare = follows_an_unmount_with_a_path_down(story, story.owner(older=older))
+    peer = story.machine("peer", "peer", older=older)
     assert peer.mounts()
     heir = story.guest(peer).do("os.pwrite(f, b'B' * 65536, 0); os.fsync(f)")
     spare.mounts()

@@ -143,6 +143,16 @@ def follows_one_before_the_upgrade(story):
     return follows_an_unmount_with_a_path_down(story)
 
 
+def follows_one_by_an_older_version(story):
+    return follows_an_unmount_with_a_path_down(story, story.owner(older=story.older))
+
+
+def finds_that_slot_reused(story):
+    spare = follows_one_by_an_older_version(story)
+    reuse_the_slot(story)
+    return spare
+
+
 # Each story, how its volume differs, and the words of the refusal.
 TABLE = [
     (returns_with_its_urls_swapped, {}, None),
@@ -155,6 +165,8 @@ TABLE = [
     (finds_every_copy_destroyed, {"slots": 2}, "are damaged"),
     (follows_an_unmount_with_a_path_down, {}, NO_PORTAL),
     (follows_one_before_the_upgrade, {"older": "c9a541fd"}, NO_PORTAL),
+    (follows_one_by_an_older_version, {"older": "3b9bbe59"}, NO_PORTAL),
+    (finds_that_slot_reused, {"older": "3b9bbe59"}, NO_PORTAL),
 ]
 
 
