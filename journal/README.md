@@ -216,4 +216,5 @@ The reviewers and testers that the journal mentions were models.
 ## Reviews
 
 - [A second reading of three replaced tests](reviews/changed-tests-that-raced.md)
+- [A second reading of the tests of notes and names](reviews/changed-tests-of-notes-and-names.md)
 - [What atsfs promises](reviews/promises-by-an-outsider.md)

@@ -20,14 +20,17 @@ def lose_its_page_while_unmounted(lab, sector):
     host.start()
 
 
+def records(lab, kind, path):
+    return lab.json("inspect", lab.url, kind, path)["records"]
+
+
 def copied_image(lab):
     """Its path, and the sector of its inode."""
     host = lab.hosts[0]
     (host.mount / "image").write_bytes(b"data")
     lab.wait_for_release("image")
-    wait_until(lambda: any(each["fields"]["xattrs"] for each in lab.json("inspect", lab.url, "xattrs", "/image")["records"]),
-               "its copy", 120)
-    return host.mount / "image", lab.json("inspect", lab.url, "inode", "/image")["records"][0]["sector"]
+    wait_until(lambda: any(each["fields"]["xattrs"] for each in records(lab, "xattrs", "/image")), "its copy", 120)
+    return host.mount / "image", records(lab, "inode", "/image")[0]["sector"]
 
 
 @known_issue("that release reuses the slot, and keeps no copy of it")
@@ -59,7 +62,7 @@ def test_a_deleted_templates_page_is_mended(cast):
     pages = {}
     for name in "abcde":
         (root / name).write_bytes(b"data")
-        pages.setdefault(lab.json("inspect", lab.url, "inode", f"/{name}")["records"][0]["sector"] & ~7, []).append(name)
+        pages.setdefault(records(lab, "inode", f"/{name}")[0]["sector"] & ~7, []).append(name)
     page, (template, neighbour, *_) = max(pages.items(), key=lambda each: len(each[1]))
     lab.atsfs("snapshot", "create", f"{root / template}@ready")
     lab.atsfs("clone", f"{root / template}@ready", root / "clone")
