@@ -17,9 +17,11 @@ void SnapshotHistory::check_listing(FileId file, Interval look, bool is_listed) 
 }
 
 Moment earliest_cut(const ContentHistory& content, uint64_t offset, std::span<const uint8_t> bytes,
-                    Moment earliest) {
+                    Moment earliest, Moment answered) {
   constexpr uint64_t telling_bytes = 16;
   for (const Edit& edit : content.edits()) {
+    // check_read() refuses a later write. Here it could only be an earlier one that begins alike.
+    if (edit.when.began > answered) continue;
     const uint64_t first = std::max(edit.first, offset), last = first + telling_bytes;
     bool is_shown = edit.kind == Edit::Kind::write &&
                     last <= std::min<uint64_t>(edit.last, offset + bytes.size());

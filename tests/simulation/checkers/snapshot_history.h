@@ -23,6 +23,6 @@ struct SnapshotHistory {
 // When the latest write that these bytes show began, or `earliest`. A snapshot that holds them was
 // cut after that, on every file of its group.
 Moment earliest_cut(const ContentHistory& content, uint64_t offset, std::span<const uint8_t> bytes,
-                    Moment earliest);
+                    Moment earliest, Moment answered);
 
 }  // namespace atsfs::sim

@@ -101,7 +101,8 @@ void CheckedSnapshots::check_instant(FileId file, const std::string& name) {
   for (const FileId member : group) {
     for (const auto& [offset, bytes] : taken_.at(member).at(name).seen)
       taker.when.began =
-          earliest_cut(referee_.file(member).content, offset, bytes, taker.when.began);
+          earliest_cut(referee_.file(member).content, offset, bytes, taker.when.began,
+                       taken_.at(file).at(name).command->when.ended);
   }
   for (const FileId member : group) {
     for (const auto& [offset, bytes] : taken_.at(member).at(name).seen)
