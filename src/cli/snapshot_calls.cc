@@ -58,7 +58,7 @@ Result<Json> call_through_fences(const std::filesystem::path& path, Json request
 
 // A daemon that gives no aim has done the work.
 Result<Json> call_with_an_aim(const std::filesystem::path& path, Json request) {
-  ASSIGN(const Json aimed, ask_for_an_aim(path, request));
+  ASSIGN(Json aimed, ask_for_an_aim(path, request));
   if (!aimed.contains("aim")) return aimed;
   request.update(aimed);
   return call_through_fences(path, std::move(request));
