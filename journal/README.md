@@ -9,6 +9,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## The protocol
 
+- [What the fixes on the data path cost](cost-of-bounded-requests.md)
 - [Commands for snapshots take effect once](commands-once.md)
 - [Where each field of a mended record comes from](mended-fields.md)
 - [Making `receive` all or nothing on a volume](receiving.md)
@@ -215,6 +216,8 @@ The reviewers and testers that the journal mentions were models.
 
 ## Reviews
 
+- [The histories' excuse for a full array's EIO](reviews/changed-tests-of-full-arrays.md)
+- [A check of the promises at 9cc35496](reviews/promise-check-of-9cc35496.md)
 - [A second reading of three replaced tests](reviews/changed-tests-that-raced.md)
 - [A second reading of the tests of notes and names](reviews/changed-tests-of-notes-and-names.md)
 - [What atsfs promises](reviews/promises-by-an-outsider.md)

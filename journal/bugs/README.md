@@ -429,6 +429,17 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Snapshots, backups, recovery, quotas and lost records
 
+- [One bad page brought back a protection that had ended](a-bad-page-brought-protection-back.md)
+- [A deleted template stops the mending of its page (D227)](a-deleted-template-stops-a-mending.md)
+- [A mended inode has an old time (W226)](a-mended-inode-has-an-old-time.md)
+- [An unmount by 3b9bbe59 with a path down left writes](an-older-hosts-unmount-left-writes.md)
+- [Before `atsfs upgrade`, an unmount with a path down still left writes](an-unmount-before-the-upgrade-left-writes.md)
+- [The operator must vouch twice (D229)](one-word-was-not-enough.md)
+- [The simulation's checker mistook a write in a snapshot](the-checker-mistook-a-write-in-a-snapshot.md)
+- [A recovery booted an abandoned domain on a disk that another had got](vm-former-user-of-a-disk-is-booted.md)
+- [A domain that a host on 3b9bbe59 has failed to start is not recovered by a newer](vm-older-hosts-failed-start.md)
+- [Another host can delete the disk of a domain that has arrived paused](vm-paused-arrival-loses-its-disk-to-a-peer.md)
+- [A domain that came back paused to where it had been lost was not recovered](vm-returns-paused.md)
 - [A delete took a later snapshot of that name](a-delete-took-a-later-snapshot.md)
 - [A deleted snapshot came back](a-deleted-snapshot-came-back.md)
 - [`rm` or `mv` destroyed a snapshot that was just confirmed](a-removal-overtook-a-snapshot.md)

@@ -13,6 +13,6 @@ and one that must be merged into two pages of a snapshot has some 30.
 **Fix.** `Content` gives turns to whole requests, as it does to commands. A host has about a thousand, and an image from 8 to 64, whatever the others do.
 The rest wait with their range lock and no buffer. A write gives its turn back before it waits for free space. One that waits for its turn takes 7 KiB, and the mount counts 8.
 
-**Cost.** At most 64 reads and 64 writes of one image are under way on the core. That was the bound on its commands already, but a write that waits for its journal record now counts too.
+**Cost.** At most 64 reads and 64 writes of one image are under way on the core. That was the bound on its commands already, but a write that waits for its journal record now counts too. [The rates](../cost-of-bounded-requests.md) hardly moved.
 
 **Tests.** `test_small_writes_over_snapshots_wait_out_a_stall_without_their_buffers`, and `test_guests_wait_out_a_stall_with_no_error`, which now forces the bad order. Both fail without the fix.

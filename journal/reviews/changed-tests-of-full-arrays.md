@@ -23,3 +23,5 @@ On a real mount, with the second copy of a journal page refused, a growing write
 
 The reviewer's remedy is that such a start is recorded as `ends_at_once`, and does not make a guest. Those handles keep the narrower rule for sizes, so the checker is still stricter than before 646621f5.
 Its story is `full_array_may_give_eio_once_a_guests_process_has_ended`.
+
+The correction for a guest whose process has ended was read by the author of the first change. It gives back only a part of the old excuse, so the check is still stricter than 3b9bbe59's.

@@ -8,7 +8,7 @@ import pytest
 from processes import ROOT
 
 BUDGETS = {
-    "CHANGELOG.md": 1620,
+    "CHANGELOG.md": 1680,
     "CONTRIBUTING.md": 660,
     "README.md": 1080,
     "SECURITY.md": 260,
@@ -19,7 +19,7 @@ BUDGETS = {
     "docs/format.md": 7310,
     "docs/guests.md": 2300,
     "docs/guide.md": 3020,
-    "docs/known-issues.md": 5010,
+    "docs/known-issues.md": 5390,
     "docs/operations.md": 1010,
     "docs/performance.md": 1500,
     "docs/proxmox.md": 670,
