@@ -5,7 +5,6 @@ import time
 
 import pytest
 from machines import Disk
-from processes import wait_until
 
 QCOW2 = Disk("blockdev", "qcow2", "auto-read-only=on", stops=True)  # as libvirt has it
 WRITE = "echo {} | dd of=/dev/vda bs=4k seek={} conv=sync,fsync oflag=direct"
@@ -40,7 +39,6 @@ def test_a_qcow2_guest_that_is_fenced_in_its_switchover_keeps_its_disk(make_flee
     source.host.kill_daemon().start()
     fleet.lab.atsfs("resume", source.host.mount)
     source.wait_for_migration("failed")
-    wait_until(lambda: source.status() != "finish-migrate", "the migration to end")
     source.qmp("cont")
     source.run(WRITE.format("after", 1))
     assert "before" in source.run("dd if=/dev/vda bs=4k count=1 iflag=direct | head -1")
