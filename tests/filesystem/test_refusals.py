@@ -163,20 +163,27 @@ def test_damage_fails_only_the_file_that_it_concerns(make_lab, record):
     assert lab.atsfs("check", lab.url, check=False).returncode != 0
 
 
-@pytest.mark.parametrize("record", ["lease", "inode", "root"])
-def test_so_it_does_on_a_host_that_mends(make_lab, record):
+@pytest.mark.parametrize("records", ["lease", "inode", "inode+xattrs", "root"])
+def test_so_it_does_on_a_host_that_mends(make_lab, records):
+    def attributes():
+        found = (host.mount / "damaged").stat()
+        return found.st_ino, found.st_mode, found.st_uid, found.st_gid, found.st_size
+
     lab = make_lab(hosts=1)
     host = lab.hosts[0]
     for name in ("damaged", "sound"):
         (host.mount / name).write_bytes(pattern(name, 2 * MiB))
+    before = attributes()
     host.stop()
-    copies = lab.json("inspect", lab.url, record, "/damaged")["records"]
-    rewrite_sectors(lab.san, [copy["sector"] for copy in copies], flip_a_bit)
+    copies = [copy for record in records.split("+")
+              for copy in lab.json("inspect", lab.url, record, "/damaged")["records"]]
+    rewrite_sectors(lab.san, [copy["sector"] for copy in copies if copy["state"] != "blank"], flip_a_bit)
 
     host.start()
-    can_be_mended = record == "lease"  # no host remembers the inode, and both roots are gone
+    can_be_mended = records in ("lease", "inode")  # the xattrs have the inode's only copy; both roots are gone
     if can_be_mended:
         assert (host.mount / "damaged").read_bytes() == pattern("damaged", 2 * MiB)
+        assert attributes() == before
     else:
         with fails_with(errno.EIO):
             (host.mount / "damaged").read_bytes()
