@@ -216,6 +216,7 @@ The reviewers and testers that the journal mentions were models.
 
 ## Reviews
 
+- [Tests that had aged, or raced QEMU](reviews/changed-tests-that-had-aged.md)
 - [The histories' excuse for a full array's EIO](reviews/changed-tests-of-full-arrays.md)
 - [A check of the promises at 9cc35496](reviews/promise-check-of-9cc35496.md)
 - [A second reading of three replaced tests](reviews/changed-tests-that-raced.md)
