@@ -11,7 +11,8 @@ An swtpm with no QEMU, such as that of `swtpm_setup`, no longer uses the word up
 
 **Test.** `test_a_stale_restore_leaves_the_state_of_the_tpm`.
 
-**Attacks.** An abandoned migration left the TPM's word behind, and a stale restore took it. A TPM is now refused while its QEMU lacks a ticket for any disk.
+**Attacks.** An abandoned migration left the TPM's word behind, and a stale restore took it. A TPM is now refused while its QEMU has a ticket for none of its disks.
+At first one missing ticket was enough, but a reader saw that a backing file never has one.
 
 ## A long migration left a TPM dead
 

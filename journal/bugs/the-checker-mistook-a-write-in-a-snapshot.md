@@ -9,3 +9,5 @@
 **Fix.** Writes that began after the snapshot was answered no longer move its instant. If a snapshot did hold one, the check of each read still refuses that.
 
 **Test.** The seed is among the regression seeds.
+
+A second reader followed the code, and found the checker as strict as before.

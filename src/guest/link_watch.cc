@@ -85,7 +85,9 @@ bool LinkWatch::has_arrived(Process process) const {
 
 bool LinkWatch::is_waiting(Process process) const {
   const auto found = guests_.find(process);
-  return found != guests_.end() && found->second->is_waiting();
+  auto has_none = [](const Handle* disk) { return disk->token().guest.credential.is_missing(); };
+  return found != guests_.end() && found->second->is_waiting() &&
+         std::ranges::all_of(found->second->handles(), has_none);
 }
 
 void LinkWatch::save(Guest& guest) {

@@ -49,7 +49,7 @@ class LinkWatch {
 
   // It has held some file of this volume, so its memory is here.
   bool has_arrived(Process process) const;
-  bool is_waiting(Process process) const;  // it has not, and lacks a ticket for some disk
+  bool is_waiting(Process process) const;  // it has not, and has a ticket for none of its disks
 
  private:
   struct Disk {

@@ -71,8 +71,7 @@ void plan_lease(const Wreck& wreck, const FileFate& file, Plan& plan) {
     return plan.put(Stage::claims, amended, wreck.geometry().lease(index), old);
   } else {
     plan.say("write a new lease for {}", file.path);
-    const bool has_notes = wreck.reader.superblock().features.has(Feature::dated_rights);
-    if (!old && file.has_content && !has_notes)
+    if (!old && file.has_content && file.protected_since == 0)
       plan.say("end the protection of {}, if it had any; repeat 'atsfs protect'", file.path);
   }
   // A new generation makes a deleted file's other records count as blank.
