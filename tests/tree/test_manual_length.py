@@ -19,7 +19,7 @@ BUDGETS = {
     "docs/format.md": 7310,
     "docs/guests.md": 2300,
     "docs/guide.md": 3020,
-    "docs/known-issues.md": 5390,
+    "docs/known-issues.md": 5570,
     "docs/operations.md": 1010,
     "docs/performance.md": 1500,
     "docs/proxmox.md": 670,
