@@ -50,7 +50,8 @@ class Guide:
         """For a section that only looks. A busy emulator can give a host a passing warning, so this
         waits for the verdict."""
         (block,) = self.blocks[heading]
-        output = on.wait_until(f"bash -e <<'BLOCK'\n{block}BLOCK\n[ $? = {exits} ]")
+        output = on.wait_until(f"bash -e <<'BLOCK' 2>&1 | tee -a looks\n{block}BLOCK\n[ $PIPESTATUS = {exits} ]")
+        assert "NOT consistent" not in on.run("cat looks")  # not even in an attempt that was repeated
         self.note(heading, block, on, output)
         return output
 
@@ -139,7 +140,9 @@ class Story:
         self.follow("Migrate")
         self.expect_running(self.second)
         self.expect_paths(self.second, 2)
-        assert "host2" in self.guide.look("Look", self.second, exits=0)
+        self.second.wait_until("atsfs status /srv/vms")
+        # Two VMs leave an emulated host little time for a check.
+        assert "host2" in self.guide.look("Look", self.first, exits=0)
 
     def reboot_with_a_late_path(self):
         """Afterwards the late path alone must do."""
@@ -231,8 +234,10 @@ class Story:
         self.expect_running(self.second, "web")
         self.follow("A power cut")
         together(self.expect_health, self.hosts)
-        self.follow("An array outage", on=self.first)
-        self.first.run("atsfs check /srv/db")
+        with ThreadPoolExecutor() as meanwhile:  # each volume is checked on the host of its VM
+            checked = meanwhile.submit(self.first.run, "atsfs events /srv/vms; atsfs check /srv/db")
+            self.follow("An array outage", on=self.second)
+            checked.result()
 
 
 def assemble_guest(directory):
