@@ -211,8 +211,9 @@ class History:
 
 def met_a_full_array(history, refusal):
     """Only while the array was full, and never a read that copies nothing. A request that begins a
-    moment later must succeed."""
+    moment later must succeed. A handoff's command may have run on another host than its guest."""
+    host = refusal.kind == "handoff" and refusal.result or refusal.host
     return (refusal.kind != "read" or refusal.target == "copy") and any(
         fault.path == "run_out_of_space" and fault.start < refusal.end and refusal.start < fault.end
-        for fault in history.faults_of(refusal.host)
+        for fault in history.faults_of(host)
     )

@@ -364,6 +364,14 @@ def full_volume_refuses_a_handoff(story, falsified):
 
 
 @STORIES.of("P7", space.check_space)
+def full_array_refuses_a_handoff_only_where_it_ran(story, falsified):
+    story.add("inspector", "capacity", result=1000 * MIB)
+    image = story.holder("h0")
+    story.fault("run_out_of_space", "h1", 2)
+    image.do("handoff", target="h1", result="h0" if falsified else "h1", error="ENOSPC")
+
+
+@STORIES.of("P7", space.check_space)
 def full_volume_refuses_a_close(story, falsified):
     story.add("inspector", "capacity", result=2 * MIB)
     image = story.holder("h0")

@@ -275,7 +275,7 @@ class Image(contextlib.AbstractContextManager):
 
     def hand_off(self, successor, *options, through=None):
         path = f"{(through or self.mount).mountpoint}/{self.path}"
-        with self._request("handoff", target=successor):
+        with self._request("handoff", target=successor, result=(through or self.mount).recorder.host):
             run_atsfs("handoff", path, "--to", successor, *options)
 
     def ticket(self):
