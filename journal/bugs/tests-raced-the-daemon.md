@@ -22,3 +22,5 @@ and once in 22 of 24. Now a command that outlasts its request counts as a comman
 
 **A change that is made twice.** The test holds a `mkdir` at each compare-and-write in turn, and stops once the call is answered. One run stopped after two steps of seven.
 We did not see that again in 120 runs. It would happen if the stall caught work in the background, so the test now stops only when nothing is held.
+
+**A count of a worker's sleeps.** The test read the name of each of the daemon's threads, and once a brief one had just ended. It now passes over those.

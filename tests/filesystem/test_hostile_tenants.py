@@ -123,9 +123,12 @@ def test_a_message_for_one_ring_leaves_the_others_on_their_worker(cast):
     lab = cast.lab(hosts=1, mount_options=["--workers", "1"])
     qemu = cast.program("/", imports="front_end").do(f"disk = FrontEnd('{own_socket(lab)}', rings=64)")
     assert qemu.ask("disk.succeeds(READ, length=4096)")
-    threads = Path(f"/proc/{lab.hosts[0].pid}/task")
-    sleeps = lambda: sum(int(line.split()[1]) for thread in threads.iterdir()
-                         if (thread / "comm").read_text().startswith("worker")
+    workers = []
+    for thread in Path(f"/proc/{lab.hosts[0].pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # some threads are brief
+            if (thread / "comm").read_text().startswith("worker"):
+                workers.append(thread)
+    sleeps = lambda: sum(int(line.split()[1]) for thread in workers
                          for line in (thread / "status").read_text().splitlines() if line.startswith("voluntary"))
     before = sleeps()
     qemu.do("for ring in range(64): disk.send(GET_VRING_BASE, struct.pack('II', ring, 0)); disk._socket.recv(20)")
