@@ -429,6 +429,7 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Snapshots, backups, recovery, quotas and lost records
 
+- [A user who crowded a file got a third of the core](a-crowding-user-got-a-third-of-the-core.md)
 - [The histories judged a handoff by the wrong host](a-handoff-was-judged-on-the-wrong-host.md)
 - [One bad page brought back a protection that had ended](a-bad-page-brought-protection-back.md)
 - [A deleted template stops the mending of its page (D227)](a-deleted-template-stops-a-mending.md)

@@ -29,8 +29,8 @@ constexpr Limit limit_of(uint32_t user, Kind kind) {
 
 // A guest's own disk has fewer entries, so its hand-over never waits.
 constexpr size_t entries_for_free = 64;
-// Some eight times what an entry adds to a call.
-constexpr Duration turn_per_entry = 2us;
+// Some twelve times what an entry adds to a call, or five times on a busy machine.
+constexpr Duration turn_per_entry = 3us;
 // A guest that starts on a much used base image makes its few dozen calls without a wait.
 constexpr Duration longest_burst = 200ms;
 
