@@ -9,6 +9,11 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## The protocol
 
+- [What keeping tenants apart costs](cost-of-ring-proxies.md)
+- [Why a takeover waits for what it cannot read](unreadable-at-a-takeover.md)
+- [A process for each socket's guest memory](tenants-apart.md)
+- [What digests cost](cost-of-digests.md)
+- [Who meets a damaged slot](damaged-slots.md)
 - [What the fixes on the data path cost](cost-of-bounded-requests.md)
 - [Commands for snapshots take effect once](commands-once.md)
 - [Where each field of a mended record comes from](mended-fields.md)
@@ -193,6 +198,8 @@ The reviewers and testers that the journal mentions were models.
 - [The fault tests that changed with the two deadlines, the keeper and resuming](reviews/reviews-of-changed-tests.md)
 - [Verdicts on the fault tests that changed later](reviews/changed-tests.md)
 - [Verdicts on the tests that changed with the fixes of backups](reviews/changed-tests-of-backups.md)
+- [Verdicts on the tests of bad sectors](reviews/changed-tests-of-bad-sectors.md)
+- [Verdicts on the tests of receives and of recovery](reviews/changed-tests-of-receives-and-recovery.md)
 - [Checks that wore away, and what now stops that](reviews/eroded-checks.md)
 - [The second independent check](reviews/second-check.md)
 - [The third independent check](reviews/third-check.md)
@@ -213,12 +220,29 @@ The reviewers and testers that the journal mentions were models.
 - [Trying to break convoys, writes to clones, and the TPM's return](reviews/breaking-convoys.md)
 - [A reading of the shorter manual](reviews/the-shorter-manual.md)
 - [New seeds of every kind, with clones and mending](reviews/seeds-with-clones-and-mending.md)
+- [New seeds of f763fdf3](reviews/seeds-of-f763fdf3.md)
 
 ## Reviews
 
+- [The tests that changed with initiator names, paths and timed fencing](reviews/changed-tests-of-the-array.md)
+- [Changed tests of the hook, recoveries and commands](reviews/changed-tests-of-recoveries.md)
+- [The tests that changed with the ring proxies and the answers' proxies](reviews/changed-tests-of-the-proxies.md)
+- [The tests that changed with arrivals' bases and TPMs](reviews/changed-tests-of-arrivals.md)
+- [A check of the promises at f325bdbb](reviews/promise-check-of-f325bdbb.md)
+- [A check of the promises at 6114bcc1](reviews/promise-check-of-6114bcc1.md)
+- [A check of the promises at 1c06c9fa](reviews/promise-check-of-1c06c9fa.md)
+- [The changed tests of damage](reviews/changed-tests-of-damage.md)
+- [The tests that changed with digests, unrecorded sessions and the checker of snapshots](reviews/changed-tests-of-digests-and-names.md)
+- [The tests that changed with renumbered groups, standing keys and paused guests](reviews/changed-tests-of-groups-and-paused-guests.md)
+- [The tests that changed after a whole run](reviews/changed-tests-after-a-whole-run.md)
+- [A check of the promises at ed8c2640](reviews/promise-check-of-ed8c2640.md)
 - [Tests that had aged, or raced QEMU](reviews/changed-tests-that-had-aged.md)
 - [The histories' excuse for a full array's EIO](reviews/changed-tests-of-full-arrays.md)
 - [A check of the promises at 9cc35496](reviews/promise-check-of-9cc35496.md)
+- [A second reading of the tests of what guests keep](reviews/changed-tests-of-holds.md)
 - [A second reading of three replaced tests](reviews/changed-tests-that-raced.md)
+- [A second reading of the changes from e4a69074 to 7b4b1fe1](reviews/changed-tests-at-the-end.md)
+- [A second reading of the tests that raced, and of the others changed from 1c06c9fa to e4a69074](reviews/changed-tests-of-races.md)
+- [A second reading of what damage excuses in the simulation](reviews/changed-checkers-of-damage.md)
 - [A second reading of the tests of notes and names](reviews/changed-tests-of-notes-and-names.md)
 - [What atsfs promises](reviews/promises-by-an-outsider.md)

@@ -13,7 +13,7 @@ The table of snapshots keeps the ids of requests whose effect no row shows, in t
 | rollback | rolls back, if the table's epoch has not moved; else fails | at most cuts zeros at the end; succeeds if the size is the snapshot's | finished if a reader can have seen it |
 | clone | clones that snapshot, if the directory is unchanged; else fails | succeeds if it finds its own clone; else fails | the mark "clonable" is finished |
 | flatten | goes by the file's id | a flat file stays flat | no table is written |
-| resize | grows to a fixed size | **grows again if the file was shrunk meanwhile** | no table is written |
+| resize | grows to a fixed size | succeeds; [fails if the size was changed since](bugs/repeated-resize-and-create.md) | no table is written |
 
 `tests/simulation/scenarios/commands_once.cc` cuts the first three off at every step, and refuses each copy of the table.
 `tests/filesystem/test_commands_once.py` loses the real program's answer, also for a clone.
@@ -26,5 +26,5 @@ The table of snapshots keeps the ids of requests whose effect no row shows, in t
 **Cost.** One more exchange with the daemon and a read of the table for each command. A delete takes one lock, and a rollback four. None of it was timed, and guests' requests are untouched.
 A repeated clone fails if anything else has changed its directory. The list and the locks of snapshots need the feature `clones`, which no release has had.
 
-**Limits.** The list has at most 64 requests, in the room that the rows leave. Without its entry, a repeated rollback fails, and a repeated create takes a deleted snapshot again.
+**Limits.** The list has at most 64 requests, in the room that the rows leave. Without its entry, a repeated rollback fails, and so does a repeated create on an upgraded volume.
 A rollback that is finished by a repetition may not admit the memory that was saved with its snapshot; another rollback does.

@@ -21,5 +21,5 @@
 - **A listener that ends lets every waiting read go** (by reading), and one that is killed within that open cannot end until a daemon answers. So it would have to be a third process, kept across restarts like the keeper.
 - A private mapping would be no better off, and that needs no system call.
 
-**Another way for the asynchronous read,** by reading only. A descriptor that is opened without `FOPEN_DIRECT_IO` has the kernel ask for the size before a read beyond it. That could be given to readers with `O_DIRECT`.
+**Another way for the asynchronous read,** which [was built and not kept](bugs/asynchronous-read-at-an-old-end.md). A descriptor that is opened without `FOPEN_DIRECT_IO` has the kernel ask for the size before a read beyond it. That could be given to readers with `O_DIRECT`.
 But `fcntl` can clear that flag unseen, and then a plain `read` would be served from the cache. From Linux 6.9 on, such an open also makes a guest's writes to that inode take turns.

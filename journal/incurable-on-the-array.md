@@ -68,9 +68,25 @@ A host [notices](recent-changes.md) a rollback that ends its sessions and takes 
 
 The first and the last are matters of cost, and not of proof: a dated marker beside every read and write would close them, at twice the commands. All three are an array that loses answered writes.
 
+**The attempt.** [This patch](patches/look-after-every-reply.patch) believes no reply until a look that began after it has found the slot and the last changes. One look serves all replies before it. The test then passes.
+On an array that takes 1 ms, in three alternating runs on a busy machine, the median of a lone read went from 1.23 to 1.29 ms to 2.37 to 2.63, and of a lone write from 1.14 to 1.15 ms to 2.29 to 2.60. Of the first 19 tests of
+`tests/budgets`, 16 failed. It cures only the first kind, and only in part: a write has landed on the older LUN before any look can follow it, and an overwrite hides the witness that it replaces.
+It was not kept, since it doubles every guest's latency and the operator must still unmount first.
+
 ## A flipped bit, with no digests
 
 A guest's sector comes back with one bit changed, and TCP's checksum holds. In A the guest once wrote just those bytes. Any 512 bytes are a valid sector, so the answer alone cannot tell.
 
 More would have to be sent. To read everything twice, and read each write back, doubles the traffic. A stored checksum needs a second write, which cannot be atomic with the first, and so a
 journal of data. Digests do the same for nothing, and atsfs uses them wherever the target allows. So this too is a matter of cost: *it cannot be cured without a second command for each request.*
+A daemon now [refuses such a target](bugs/a-flipped-bit-passed-without-digests.md).
+
+## Waits that no choice of timing removes
+
+These are arguments. No cure was built.
+
+- *A swallowed login (D311).* It looks like a slow one until it is answered, and a second login of that session ends the first. Whenever a host begins afresh, there is a run in which the old one was about to succeed, and one in which the
+  outage ends just afterwards. More tries only move that instant nearer to the end of the stale window.
+- *A port that lets nobody in after a reset (D25).* It looks like a dead one for as long as the host waits, and the host's writes wait as long.
+- *A path that flaps with no FUA (D26).* In run A the path alone failed between a read and its flush. In B its controller did, with the cache that the read came from. A second read can show a peer's second copy, no more durable than the first.
+- *A write that the kernel fails during our reset (D195).* In A the reset ended it. In B the kernel sent it afterwards and gave it up, so that it is still inside the array. The error is the same.

@@ -21,11 +21,11 @@ A *copy* below is the latest of the hosts' memories and the note on the LUN. A *
 | `tenure` | The writer | 1,024 above every trace |
 | `reuse_count` | Nothing | Random, so all views are read again |
 | `tidy_due`, `has_root`, `origin` | The root page | Not mended if both its copies are lost |
-| `damaged` | A holder, or a memory | Off. Only older versions set it. |
-| `is_protected` | A copy no older than the date of protection, or a writer | On if there is a date |
+| `damaged` | A holder, or a copy | Off. The lost page that set it still fails every open. |
+| `is_protected` | A copy no older than the date of protection, or a writer | On if there is a date. Off if the inode has a copy and there is none. |
 | `good`, `good_since`, `shared` | A copy, if no later tenure has written. If the copy was held, nor its own. | Empty |
 | `ticket`, `links` | A holder, or a released copy with no later writer | None |
-| `successor` and its deadlines and flags | A copy with no later writer. An unseen release starts its minute anew. | None: **this grants** (W186) |
+| `successor` and its deadlines and flags | A copy with no later writer. An unseen release starts its minute anew. | None, since a handoff fails without its copy. The file is protected where there can be no copy. |
 | `handoffs` | A holder, or a released copy | 1,024 above the copy's, or 0 with none |
 | `last_holder` | A holder, or a copy with no later writer | No host |
 | `last_held_in`, `earlier_hold`, `last_sharing`, `is_abandoned` | A holder | A stranger's hold, so no guest is resumed (D65) |
@@ -36,18 +36,23 @@ A *copy* below is the latest of the hosts' memories and the note on the LUN. A *
 |---|---|---|
 | `generation`, `kind`, `linked`, `parent`, `name` | A copy whose name has its hash in the index | `EIO`, until an operator sets the file aside |
 | `ownership` | A copy no older than the date of rights | Root alone |
-| The times | The root page for a write, and otherwise nothing | The copy's, which may be old |
+| The times | The root page for a write. A time that is set is copied before the answer. | The copy's, which may be old |
 
 ## The others
 
 | Record | Proved by | Without proof |
 |---|---|---|
-| Slot: life, key, names and ports | Its host, or a peer's copy of the last life | `unknown`. A free slot skips 1,024 lives. |
+| Slot: life, key, names and ports | Its host, or a peer's copy of the last life | `unknown`, with the latest number in the journal, the events or any claim. A free slot skips 1,024 lives. |
 | Slot: state, tail of the journal | The events and the journal | Being fenced, from the start of the last run |
-| Slot: used space | A new count | Wrong until then (W17) |
+| Slot: used space | The regions and the journal, before the slot is written | A new count after the replay |
 | Region | Its owner, or all maps | Not mended |
 | Name bucket | The inodes, and the hosts that have locked names | Not mended |
-| Lock record | Each host, for itself | No locks, since the other hosts have ended |
+| Lock record | Each host, for itself | Each host that was taken over and is away keeps every snapshot |
 | Attributes | Nothing | `EIO`, until an operator drops them. Dates are then written anew. |
 | Event | Nothing | Blank, which refuses a resume |
 | Superblock | Its copy | Not mended |
+
+## Leads that reading ruled out
+
+- *A flattened clone's mended lease drops its origin.* Only readers that hold the lease still need the origin then, and their answers bring it back. Other views start again, since `reuse_count` changes.
+- *A repair calls a ring whole if either copy of each page is intact.* A page is answered only once both are written, so one intact older copy proves that none was. With `lone_pages` that fails only where both copies are bad (L20).

@@ -58,7 +58,6 @@ at load 70. So it was not made parallel. A lost region costs its mender about th
 
 - A lone host whose paths are all replaced while its slot is unreadable cannot write the zeros, since no slot names those paths.
   Any other host that mounts does it.
-- One bad copy of a map page stays bad until the page is next written. `check` warns of it.
 - An unwritable sector is not remapped. Real arrays do that themselves.
 - A mended directory always counts as overflowed, so its listing reads the shared table.
 

@@ -26,7 +26,7 @@ Snapshots' tables were nearly left out, as never rewritten. But deleting one sna
 **Limits on compare-and-writes.** They go through the [window](small-writes.md) that parts of pages use, so heartbeats wait behind no more than before. The table is locked exclusively, so this host reads none of it
 meanwhile, which SCST's deadlock would need. A peer that reads the image can, as it can for part of a page.
 
-**Bad sectors.** While the header or an L1 table cannot be read, every write is compared. That ends after 10 s, since the image is then lost to QEMU too, and a raw guest with a bad first sector must not crawl for good.
+**Bad sectors.** While the header or an L1 table cannot be read, every write is compared. At first that [ended after 10 s](bugs/tables-were-torn-when-unknown.md).
 A page of a table that cannot be read is written plainly: it has nothing to lose, and only that can heal it.
 
 **A forged header** changes no byte that lands. The daemon reads at most 256 MiB for it, in pieces, and keeps at most a million tables. Beyond that it compares every write of that file.
@@ -47,5 +47,5 @@ The counts are surer. A table takes a read and one comparison in place of a writ
 **Tests.** `tests/filesystem/test_qcow2_tables.py` tears a table under a real QEMU and kills the host; the old daemon fails it. `tests/simulation/scenarios/qcow2_tables.cc` counts what reaches each
 kind of table, on workers, after a move and under snapshots.
 
-Other formats with tables are not followed. We traced one allocation and flush by QEMU 7.2 in each, with `cache=none` on the mount. VMDK, VHD, VDI, QED and qcow change
+Of other formats with tables, only Parallels is followed. We traced one allocation and flush by QEMU 7.2 in each, with `cache=none` on the mount. VMDK, VHD, VDI, QED and qcow change
 their tables by 512 bytes, which go by compare-and-write already. VHDX rewrites 4 KiB, after it has flushed a copy to its own log. Only Parallels rewrites a whole page with no such copy.

@@ -19,6 +19,6 @@ A restart makes the draft begin again, from the kept stream.
 
 Three readers did not go by the holder's sight, and each needed care: the merge of a partial page, a peer that reads promised writes, and programs on the holder's own host.
 
-The size is in the root and not in the table, so it takes a write of its own. A draft may reach beyond the end, which shortens that gap to the commit. Closing it needs a size in the table, which every reader of a root would have to fetch. That was not tried.
+The size is in the root and not in the table, so it takes a write of its own. A draft may reach beyond the end, which shortens that gap to the commit. [A pending snapshot](bugs/receive-leaves-the-wrong-size.md) closes it.
 
 Speed was not measured.

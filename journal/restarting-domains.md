@@ -27,7 +27,7 @@ A domain starts if a disk says lost and none says changed. Waiting counts as los
 Both together are refused with the reason. With neither lost nor waiting, the domain has stopped.
 
 To demand each disk's exact ticket would be simpler. But a guest gets new ones as it runs, and a death just after that would refuse a good XML.
-No lease can show that a disk was added, or that one on other storage was changed. Only the follower notices those.
+[The stamp in a ticket](bugs/vm-recovery-misses-a-last-change.md) shows a disk that was added, or that another guest has held.
 
 ## Only one survivor
 

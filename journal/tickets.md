@@ -71,7 +71,7 @@ An older host knows nothing of pairs, but refuses a target after a later tenure 
 A *hold* is one guest's right to write one image. It begins at a lock, the start of a ring or a first write, and ends at the
 unlock, the stop of the rings or the close.
 
-1. Every hold has a new *ticket* of 63 random bits, which its claim writes into the lease. A restart and a resume keep it.
+1. Every hold has a new *ticket* of 39 random bits and [a stamp](bugs/vm-recovery-misses-a-last-change.md), which its claim writes into the lease. A restart and a resume keep it.
 2. A hold that ends in order enters its ticket in the lease's list of four good ones. A takeover enters nothing.
 3. A change of content voids the list. Growing the file and reserving space do not. Nor do guests that share a disk void each other's tickets.
 4. A guest that has had a hold, here or elsewhere, needs a good ticket for the next. The latest hold's ticket also counts, if

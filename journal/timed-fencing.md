@@ -104,3 +104,14 @@ And it refuses while another format or a `qualify` is at work, or if one was cut
 format, which then writes no more; for timed fencing it first waits for 15 s and the longer of their delays.
 The LUN cannot be tested while it has that format's mark, so give `--skip-qualify` too.
 A `qualify` whose place it takes writes no more either. For timed fencing it waits for 15 s and the new delay, even with `--new-lun`; otherwise it resets the LUN.
+
+## Who sends a change, and what stops it once it is late
+
+| Sender | What stops it | Test |
+|---|---|---|
+| A host, on any lane but control | Its last heartbeat, at each try and until an iSCSI target has acknowledged its bytes | `test_closed_window.py`, `test_slow_wire.py` |
+| A compare-and-write on the control lane, or by `grow` or `upgrade` | The record that it expects has changed | the simulation |
+| A heartbeat over a damaged slot | The host [ends](bugs/timed-host-was-revived.md) once it is overdue | `test_timed_revival.py` |
+| A repair | Its last look at its mark | `test_late_repair.py` |
+| A format, or `qualify` | Likewise | None has a closed window |
+| Zeros over a slot or the settings note that cannot be read | Nothing. Late, they are one destroyed page | None |

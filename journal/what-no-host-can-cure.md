@@ -32,6 +32,12 @@ The kernel [serves a cached page without asking](bugs/cached-pages-outlast-a-pau
 A QEMU opens a file only to read, takes no lock, and writes another file. If the second is an overlay of the first, it must be refused. If it is a backup appliance's own disk, it must not.
 The link [may exist only in QEMU's memory](bugs/overlay-without-locks.md), so the calls and the bytes are the same. **It assumes** that such appliances must work. Test: `test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk`.
 
+## An owner's copy has no limit
+
+An owner reads a limited image and writes a new file. In one history the new file is its copy, and in the other it is a new disk, which must not get a limit that nobody set. The bytes may go through a pipe, another host or a cipher, so the calls are the same.
+To keep the limit with the old name, or to refuse the rename, does not help: the owner starts its guest on any other name. Only a limit on [the directory](bugs/an-owners-copy-sheds-the-limit.md) covers every name. This was argued, and nothing was built.
+**It assumes** that a file's limit binds no other file. Test: `test_a_copy_that_takes_the_free_name_of_an_image_gets_its_limit`.
+
 ## `format` misses a little data on a thick LUN
 
 Take any sector that a format of a blank LUN does not read. A LUN with data only there gives the same answers, unless the array says what has been written, and a thick one does not.

@@ -126,9 +126,9 @@ class KernelHost:
     def json(self, command, target, **patience):
         return json.loads(self.attempt(f"atsfs {command} {target} --json 2>> /tmp/tools", **patience)[1])
 
-    def wait_for_paths(self, usable):
+    def wait_for_paths(self, usable, options=""):
         def paths():
-            status = self.json("status", "/mnt")
+            status = self.json(f"status {options}", "/mnt")
             assert status.get("daemon"), status
             return [path["usable"] for path in status["daemon"]["paths"]]
         wait_until(lambda: paths() == usable, f"paths {usable}", 120)

@@ -1,5 +1,6 @@
 """Where our programs are, and how to wait for them."""
 
+import contextlib
 import os
 import socket
 import time
@@ -31,6 +32,15 @@ def is_running(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+def thread_states(pid: int) -> set[str]:
+    """Letters such as R, D and T. Some threads are brief, and end before they can be looked at."""
+    states = set()
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
+    return states
 
 
 def free_port():

@@ -84,6 +84,11 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A target with no locks kept its own source from writing](target-locks-its-source-out.md)
 - [`atsfs unexport --force` forgot a living guest](unexport-forgets-a-guest.md)
 - [A guest loses a shared disk that it has not written when another goes on](unwritten-shared-disk.md)
+- [A target that died with its host keeps its disk at later mounts (D380)](a-dead-target-keeps-its-disk-at-later-mounts.md)
+- [On a socket, `--snapshot` admitted the memory of any save](any-memory-on-a-snapshot.md)
+- [A domain whose overlay was on other storage took old memory to a changed base](overlay-elsewhere-on-a-changed-base.md)
+- [After a commit, a guest with no locks no longer kept writers off its base](commit-unprotects-a-base.md)
+- [A `loadvm` that no daemon saw was served on a guest's new host](loadvm-after-an-arrival.md)
 
 ## The kernel's sizes and pages
 
@@ -160,12 +165,15 @@ Below, each is in one family, and the largest family comes first. The families a
 - [One user's queue of small writes stopped the whole mount](small-writes-stop-the-host.md)
 - [A socket's path through /proc led elsewhere](socket-in-the-wrong-namespace.md)
 - [An answer that waits for a locked page keeps the daemon from ending, and others from writing](stuck-answer.md)
+- [`atsfs du` left out the maps that a quota counts](du-omits-maps.md)
 
 ## Damage met while mounted
 
 - [A mended inode had an earlier owner and mode (W16)](a-mended-inode-had-old-rights.md)
 - [A lease that had been released was mended as held](a-released-lease-was-mended-as-held.md)
 - [A writer that had turned reader was lost in a mending](a-reader-was-lost-in-a-mending.md)
+- [A new file's destroyed lease and a stalled peer stopped a host's journal](a-checkpoint-waits-for-a-new-files-lease.md)
+- [A mender of the slots reset the LUN after it had lost its turn](a-mender-resets-after-losing-its-turn.md)
 - [A takeover dropped the records of a file whose lease was damaged](damaged-lease-drops-journal.md)
 - [A restart with a damaged sector 0 ends every guest](damaged-superblock-fails-a-restart.md)
 - [Four remainders of the mending](four-remainders-of-the-mending.md)
@@ -191,6 +199,7 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A harmless notice hid the abort of a login](abort-hidden-during-login.md)
 - [`add-path` to a clone fenced the host for good](add-path-to-a-clone.md)
 - [A reset led to another when its notice was overtaken](cleared-commands-lead-to-a-reset.md)
+- [A reset that cut a login short led to another](a-login-cut-short-leads-to-a-reset.md)
 - [A host did not give up a dead port between others' resets](dead-port-between-resets.md)
 - [A failback to a mended port stopped all I/O for 17 s](failback-waits-for-a-rest.md)
 - [A bit that was flipped on the way was returned as it was](flipped-bit-is-returned.md)
@@ -201,6 +210,7 @@ Below, each is in one family, and the largest family comes first. The families a
 - [Resets were sent again when nobody needed them](reset-with-no-cause.md)
 - [SCST can deadlock a whole LUN](scst-deadlock.md)
 - [A write that was lost on a port which came back on standby waited for ever](write-lost-on-a-standby-port.md)
+- [A reload ended every guest while the array denied new logins](reload-while-logins-are-denied.md)
 
 ## Commands: cp, ls, status and limit
 
@@ -361,6 +371,8 @@ Below, each is in one family, and the largest family comes first. The families a
 - [An unmount between two daemons took an export from its guest](umount-between-daemons.md)
 - [An unmount during a restart is undone](unmount-during-a-restart.md)
 - [A mount that had waited for its LUN aborted a healthy one](waiting-mount-aborts-a-healthy-one.md)
+- [A target's lock crashed each new daemon after a takeover](a-targets-lock-crashed-each-new-daemon.md)
+- [A socket took its guest's call while the image was still being claimed](socket-listens-before-its-claim.md)
 
 ## Faults of tests
 
@@ -368,11 +380,22 @@ Below, each is in one family, and the largest family comes first. The families a
 - [The mount's fuzzer took a joiner's objection for damage](fuzzer-and-the-superblock.md)
 - [A history on a full volume blames a host for a wait after the load has ended](history-counts-a-wait-after-its-end.md)
 - [The referee blamed a reset whose victim had just been drained](referee-blames-a-late-reset.md)
+- [The referee blamed the reset of a second mending, after a read error had ended the first](referee-blames-a-second-mending.md)
+- [The calm phase failed a run whose last request returned just in time](calm-phase-outruns-its-deadline.md)
+- [The simulation stuck a heartbeat's flush, and then held the takeover to P5](tripwire-sticks-a-heartbeats-flush.md)
 - [A test opened its file before the creator's lease had gone](test-opens-before-the-release.md)
 - [A test waited for its own child, for ever](test-waits-for-its-own-child.md)
 - [Six tests failed on a noisy machine](tests-that-failed-on-a-noisy-machine.md)
 - [Three checkers of the simulation raised false alarms](three-strict-checkers.md)
 - [Tests raced the daemon](tests-raced-the-daemon.md)
+- [A history could end with no migration of some kind](a-history-could-end-with-no-migration.md)
+- [The histories took a short read before a resume for a lost write](a-short-read-before-a-resume-passed-for-a-loss.md)
+- [The histories took a size in doubt for a suspension](a-size-in-doubt-passed-for-a-suspension.md)
+- [The histories left three events to chance](histories-left-three-events-to-chance.md)
+- [A test awaited an answer that QEMU could give only after the resume](test-awaits-an-answer-behind-a-resume.md)
+- [A test held writes for as long as the kernel waits for them](test-outwaits-the-kernels-timeout.md)
+- [A test of growth waited for a checkpoint by mistake](a-test-of-growth-waited-for-a-checkpoint.md)
+- [Starved emulators failed two tests](starved-emulators-failed-two-tests.md)
 
 ## Initiator names and commands' sessions
 
@@ -384,6 +407,7 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A session's name moved to another portal, and let its old writes in](name-moves-to-another-portal.md)
 - [A renumbered portal group locks out a host with a given name](renumbered-group-locks-a-host-out.md)
 - [A restart with another portal ended every guest](restart-with-another-portal.md)
+- [A command asked for the array's kind under a name that had no key yet](asked-under-a-name-with-no-key.md)
 
 ## Older versions and upgrades
 
@@ -426,9 +450,108 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A format from reservations to timed fencing let old writes in](timed-format-lets-old-writes-in.md)
 - [A host could write during a repair](timed-repair-races-a-mount.md)
 - [Two repairs at once let a host mount under the slower one](two-repairs-at-once.md)
+- [Zeros over the note of the settings had no deadline (D373)](zeros-over-the-note-had-no-deadline.md)
 
 ## Snapshots, backups, recovery, quotas and lost records
 
+- [Busy VMs starved their host's own work](busy-vms-starve-the-host.md)
+- [A fenced source aborts if it also loses its target](fenced-source-aborts-without-its-target.md)
+- [Old writes landed after a command, an older version's format or its restart (L196)](a-commands-writes-were-let-in.md)
+- [A machine that came back fenced its twin after 3 s](a-slow-twin-was-fenced.md)
+- [After an interrupted format, every host needed `--no-old-writes`](an-interrupted-format-made-all-vouch.md)
+- [A guest that had arrived paused ran on a base that had changed](base-written-under-a-paused-arrival.md)
+- [Before the upgrade, a resize or a snapshot could be made twice](commands-repeat-before-the-upgrade.md)
+- [A copy could pass for a snapshot](copy-passes-for-a-snapshot.md)
+- [Dead hosts' keys kept every host out (D31)](dead-hosts-keys-filled-the-lun.md)
+- [A paused domain was not recovered after a dump of its memory](dumped-domain-is-not-recovered.md)
+- [A peer could delete the disk of a paused VM whose memory had been dumped](dumped-guest-lost-its-disk.md)
+- [An unreadable drain passed for none](error-passed-for-not-drained.md)
+- [A fenced rollback hid that it had grown the image](fenced-rollback-grows-first.md)
+- [A guest is refused if its source was saved and went on after `--from`](guest-saved-after-its-word.md)
+- [A QEMU that the daemon could not see counted as booting](hidden-qemu-counted-as-booting.md)
+- [The death of a ring proxy gave up a live guest's lease](killed-ring-proxy-gives-up-the-lease.md)
+- [A lapsed hold of a snapshot came back when its host died](lapsed-hold-came-back.md)
+- [A UEFI variable was confirmed and lost](lost-firmware-variable.md)
+- [The nightly job stopped while an old snapshot was in use](nightly-job-stops-at-a-used-snapshot.md)
+- [The old hook outlived an upgrade](old-hook-outlives-the-upgrade.md)
+- [A stale guest that got an overlay could migrate](overlay-took-a-stale-guest-past-its-ticket.md)
+- [A quota omitted the maps of older versions](quota-omits-wide-maps.md)
+- [`receive` changed an image under a lock](receive-ignores-locks.md)
+- [Before the upgrade, `receive` could leave zeros at the end](receive-resizes-before-the-upgrade.md)
+- [A recovery deleted a TPM's state](recovery-deletes-a-tpms-state.md)
+- [A recovery overlooked a new disk on its own volume](recovery-excuses-a-new-disk.md)
+- [A write at a quota waited over 5 s for its refusal](refusal-at-a-quota-waits-twice.md)
+- [A release that the array refused kept the target out afterwards](refused-release-kept-a-target-out.md)
+- [A reload ended the guests once the array had turned digests off](reload-after-digests-were-turned-off.md)
+- [A repair dropped a write that looked like its own filler](repair-drops-bytes-like-its-filler.md)
+- [Seventeen restarts failed a stalled call (D18)](restarts-were-held-against-a-request.md)
+- [A restore with a later XML let stale memory in](restore-with-a-later-xml.md)
+- [A guest was resumed on a disk that was being deleted](resume-on-a-deleted-disk.md)
+- [A revert gave old memory a newer disk](revert-leaves-a-disk-out.md)
+- [A QEMU had its memory charged to the daemon (T4)](sparse-memory-is-charged-to-the-daemon.md)
+- [A fenced guest spoiled its recovered twin's TPM](stale-twin-spoils-a-tpms-state.md)
+- [A hook that had been held up erased a recovery's records](stalled-follower-erases-a-recovery.md)
+- [A test took an open file for a disk](test-takes-an-open-file-for-a-disk.md)
+- [With timed fencing, a lost page of slots revived a host that had been taken over](timed-host-was-revived.md)
+- [With timed fencing, a repair that was held up wrote after a later one](timed-repair-wrote-late.md)
+- [With timed fencing, a write that waited for the iSCSI window was sent after the takeover](timed-write-waited-for-the-window.md)
+- [One of two restores let stale memory in](two-restores-at-once.md)
+- [A half-changed backup with no checksum was finished on trust](unchecked-backup-is-finished.md)
+- [A read that waited for a view took more memory than it was counted for](waiting-reads-keep-many-lease-records.md)
+- [A word just after a restart refused a socket's guest for good](word-just-after-a-restart.md)
+- [A holder that could not answer resized twice](holder-resizes-twice.md)
+- [An idle clone was flattened past its quota](flattened-past-a-quota.md)
+- [Repaired attributes left their files with no copies](repaired-attributes-left-no-copies.md)
+- [An unreadable quota counted as none](unreadable-quota.md)
+- [A bad copy of a map page stayed bad (D188)](a-bad-copy-of-a-map-stayed-bad.md)
+- [A destroyed slot kept an ended host's locks (W17)](a-bad-slot-kept-an-ended-hosts-locks.md)
+- [A bit that was flipped on the way was returned or stored (W1)](a-flipped-bit-passed-without-digests.md)
+- [A handoff died with its host and its lease (W186)](a-handoff-died-with-its-host.md)
+- [A swallowed login was waited for beyond the stale window (D23)](a-login-outlasted-the-stale-window.md)
+- [One host's long read error fenced a paused peer (D185)](a-long-read-error-fenced-a-paused-peer.md)
+- [A destroyed lease held up a takeover for good (W18)](a-lost-lease-held-up-a-takeover.md)
+- [A mended note of the settings passed for a rollback (D41)](a-mended-note-passed-for-a-rollback.md)
+- [A name stayed locked after damage](a-name-stayed-locked-after-damage.md)
+- [A repair set sound images aside (D7)](a-repair-set-sound-images-aside.md)
+- [A restart beside a bad slot ended the guests (D65)](a-restart-beside-a-bad-slot-ended-guests.md)
+- [A stalled mender took a new file for damage (D141)](a-stalled-mender-took-a-new-file-for-damage.md)
+- [A zeroed event passed for a rollback](a-zeroed-event-passed-for-a-rollback.md)
+- [A mended slot kept every host from mounting](an-unknown-host-kept-all-others-out.md)
+- [An `unprotect` was forgotten with its lease (D228)](an-unprotect-was-forgotten.md)
+- [The claims of an unseen life outlasted its slot (W187)](an-unseen-life-outlasted-its-slot.md)
+- [An upgrade left files with no copy, or with an old one](an-upgrade-left-wrong-copies.md)
+- [Any fault excused a failed snapshot command](any-fault-excused-a-snapshot-command.md)
+- [A guest with QEMU's default cache mode could not run after its resume](default-cache-guest-never-resumes.md)
+- [An edited `.receiving` file was finished as a good backup](edited-backup-is-finished.md)
+- [`format` destroyed data between its samples (L17)](format-destroyed-data-between-its-samples.md)
+- [`--from` vouched for either of a host's two guests](from-a-host-with-two-guests.md)
+- [A host that had not heard of an upgrade ignored the new rules](late-host-ignored-new-rules.md)
+- [A killed `receive` behind a symbolic link was never finished](linked-backup-is-never-finished.md)
+- [`loadvm` put stale memory on a socket's disk](loadvm-on-a-socket.md)
+- [The guide's nightly job could leave its guest frozen](nightly-job-leaves-a-guest-frozen.md)
+- [An overlay with no locks started on an image that was being written](overlay-starts-on-a-written-base.md)
+- [A write on its own host did not void the save of a paused guest on a socket](paused-save-kept-a-good-ticket.md)
+- [A `receive` that was cut off left one content with the other's size](receive-leaves-the-wrong-size.md)
+- [`receive` took an image on a volume for a plain backup](receive-takes-a-volume-for-plain.md)
+- [A reload with another run directory ended every guest](reload-with-another-run-directory.md)
+- [A repeated resize or snapshot undid what had come since](repeated-resize-and-create.md)
+- [Space reserved beyond the end of a file was given away](reservation-is-dropped.md)
+- [A restored guest with no locks held nothing until it wrote](restored-guest-holds-nothing.md)
+- [`atsfs:resume` did nothing if it was added to a running domain](resume-asked-for-later.md)
+- [A rollback was made twice across the reload of an upgrade](rollback-twice-at-the-reload.md)
+- [A file of settings could restore the reservation at every start](settings-vouch-for-a-lost-reservation.md)
+- [A snapshot could be deleted under the overlay of a fenced guest](snapshot-deleted-under-a-fenced-guest.md)
+- [A snapshot was deleted under qemu-nbd, qemu-io and qemu-storage-daemon](snapshot-deleted-under-a-tool.md)
+- [Memory that was saved with a snapshot could not be restored on a socket](snapshot-memory-on-a-socket.md)
+- [A socket's guest that was paused during a copy lost its disk to `rm`](socket-guest-paused-in-a-copy.md)
+- [A socket's guest that stopped while its host was fenced could never migrate](socket-guest-stopped-in-a-fence.md)
+- [Tables of Parallels images, and of qcow2 with an unreadable header, could be torn](tables-were-torn-when-unknown.md)
+- [A target was refused, or stayed paused, when its source was taken over](target-refused-beside-a-takeover.md)
+- [A TPM saved over its target's on the same host](two-tpms-share-their-pages.md)
+- [A repeated `unprotect` undid a later `protect`](unprotect-is-made-twice.md)
+- [A spare let in the writes of sessions that no record showed (L196, L225)](unrecorded-sessions-were-let-in.md)
+- [A recovery booted the XML from before a last change of the disks](vm-recovery-misses-a-last-change.md)
+- [`atsfs upgrade --grace 0s` switched every feature on](zero-deadline-upgrades-the-volume.md)
 - [A user who crowded a file got a third of the core](a-crowding-user-got-a-third-of-the-core.md)
 - [The histories judged a handoff by the wrong host](a-handoff-was-judged-on-the-wrong-host.md)
 - [One bad page brought back a protection that had ended](a-bad-page-brought-protection-back.md)
@@ -506,3 +629,30 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A group's snapshot kept all its images while it waited for a `receive`](group-keeps-its-images-beside-a-receive.md)
 - [A rollback or `receive` that failed late did not tell of its change](late-failure-hides-a-change.md)
 - [Before `atsfs upgrade`, a rollback does not go on through a crash](rollback-gives-up-before-an-upgrade.md)
+- [`df` was wrong beside destroyed slots (W17)](df-beside-destroyed-slots.md)
+- [A handoff with no copy was forgotten (W186)](an-uncopied-handoff-was-forgotten.md)
+- [One unwritable sector of a journal fenced its host (D6)](one-unwritable-journal-sector.md)
+- [The mending of an unused page fenced a stalled host (D315)](a-patrol-fenced-a-stalled-host.md)
+- [`check` did not read the table of former hosts (D310)](check-skipped-the-former-hosts.md)
+- [A table of snapshots was mended in silence (D314)](a-table-was-mended-in-silence.md)
+- [The root's bad attributes lifted quotas (D173)](the-roots-bad-attributes-lifted-quotas.md)
+- [A destroyed event refused a resume (D139)](a-lost-farewell-refused-a-resume.md)
+- [Frees gave up at a damaged region (D136)](frees-gave-up-at-a-damaged-region.md)
+- [A snapshot was deleted under the guest of a host that was cut off](an-absent-hosts-snapshot-was-deleted.md)
+- [A restart beside a bad lock record lost its locks](a-restart-lost-locks-to-a-bad-record.md)
+- [A repair that was cut off left the superblock's copy marked](a-repair-marked-only-the-copy.md)
+- [A mender made an upgrade that had been refused](a-mender-made-a-refused-upgrade.md)
+- [A forgotten reset was sent again for a path that had come back](a-needless-reset-was-sent-again.md)
+- [A recovery overlooked a disk that had just come from another volume](disk-from-another-volume.md)
+- [A resize beside a receive went by the old size](resize-beside-a-receive.md)
+- [A replay with no lease that was cut short could never be finished](a-cut-replay-with-no-lease-never-ended.md)
+- [A host with `--no-mending` left no copy of a handoff (W350)](a-host-that-does-not-mend-copied-no-handoff.md)
+- [A seed's LUN was too small for its volume](a-seeds-lun-was-too-small.md)
+- [A host that was long away lost the snapshot under an overlay (L351)](an-absent-host-lost-its-snapshot.md)
+- [The simulation let damage excuse too much](damage-excused-too-much.md)
+- [`df` was wrong beside destroyed slots and regions (W350)](df-beside-bad-slots-and-regions.md)
+- [A lone cgroup hierarchy of version 1 refused every tenant's socket](one-cgroup-hierarchy-refused-tenants.md)
+- [A repair beside a live host said that its key was gone](repair-lost-its-key-to-a-live-host.md)
+- [A recovery took a neighbour's disk for a stray one](recovery-missed-a-moving-xml.md)
+- [A test's first `virsh define` hung](libvirts-first-define-hung.md)
+- [The fuzzer of mounts took a former host's record for a stray write](fuzzer-did-not-know-the-former-hosts.md)

@@ -4,6 +4,8 @@ An independent test of the mending found it. A peer unprotected an image, wrote 
 
 **Cause.** The host that had protected it still remembered that, and a memory was believed however old it was.
 
-**Fix.** It does not count if the root page shows a later writer. Asking also for an erased date failed, since that host can write the date again from the same old memory. With no write in between, the protection still comes back (D228).
+**Fix.** It does not count if the root page shows a later writer. Asking also for an erased date failed, since that host can write the date again from the same old memory. The case with no write in between has [its own entry](an-unprotect-was-forgotten.md).
 
 **Test.** `test_an_image_that_was_unprotected_and_written_is_not_protected_again`.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@ The simulation, and then a review on real hosts, found it. A third host wrote an
 **Fix.** Hosts remember leases that name a successor, and copy them to the LUN. The mender keeps the name unless a later tenure has written.
 
 **Test.** `test_a_handoff_outlasts_its_source_and_its_lease`.
+
+**Cost.** A handoff takes one more write, for its copy.

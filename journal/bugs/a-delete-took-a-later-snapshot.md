@@ -7,3 +7,5 @@ An independent test of snapshots lost a new snapshot when an old delete's daemon
 **Fix.** Names are resolved once, to epochs and identities, for rollbacks and clones too. See [the table](../commands-once.md).
 
 **Test.** `tests/simulation/scenarios/commands_once.cc`, `tests/filesystem/test_commands_once.py`.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@ An independent test of snapshots filled a thin array between the two copies of t
 **Fix.** The holder reads the table again, and finishes what a reader can have seen. A command that finds unequal copies has them settled first.
 
 **Test.** `tests/simulation/scenarios/commands_once.cc`.
+
+**Cost.** One more read of the table after a failure.

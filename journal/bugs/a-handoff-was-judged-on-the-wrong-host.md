@@ -11,3 +11,5 @@
 **Test.** The story `full_array_refuses_a_handoff_only_where_it_ran`.
 
 A second reader found that refusal in the array's own record, and the check as strict as before.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@ An independent reading gave the lead, and a unit test showed it.
 **Fix.** It is sent again in a new session after two minutes, and after twice as long each further time.
 
 **Test.** `Reset.IsSentAgainAlthoughNobodyElseAsksForOne`.
+
+**Cost.** None is known, and none was measured.

@@ -9,3 +9,5 @@
 **Fix.** That now applies only while the QEMU is starting.
 
 **Test.** `test_a_migrated_guest_can_move_on_with_a_first_disk_that_was_plugged_in`.
+
+**Cost.** None is known, and none was measured.

@@ -9,3 +9,5 @@
 **Fix.** If such a write fails, the whole page is written, one page at a time. The sectors that could not be read get bytes that still count as damage, until their own turn.
 
 **Test.** `test_a_repair_rewrites_an_unreadable_page`.
+
+**Cost.** None is known, and none was measured.

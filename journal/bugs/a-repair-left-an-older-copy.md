@@ -10,3 +10,5 @@ Once the newer copy was unreadable, 8 of 9 fsynced MiB read as zeros.
 **Fix.** Such a page now *lags*. A repair writes it again, be it a root, a leaf, a header or a table of snapshots. `check` warns of it, unless the file has a writer.
 
 **Test.** `test_an_older_copy_of_a_root_page_is_found_and_rewritten`.
+
+**Cost.** A repair writes more pages.

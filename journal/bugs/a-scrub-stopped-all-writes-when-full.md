@@ -7,3 +7,5 @@ An independent test of snapshots got ENOSPC for overwrites, discards and a trunc
 **Fix.** Without space the scrub stays due, and holds up only growth and new snapshots.
 
 **Test.** `tests/filesystem/test_full_with_snapshots.py`.
+
+**Cost.** None is known, and none was measured.

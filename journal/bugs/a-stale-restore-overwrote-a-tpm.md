@@ -23,3 +23,5 @@ Now a TPM can still take it while a live guest has taken one that was left withi
 
 Between the fence and the resume it touched a page that had expired, and died of `SIGBUS`. Its requests now wait for the resume, as QEMU's read of a qcow2 header does.
 Test: `test_a_tpm_on_the_mount_waits_out_a_takeover`.
+
+**Cost.** A migration or a restore needs a word for its TPM's state too.

@@ -7,3 +7,5 @@ An independent reading gave the lead, and a unit test showed the path registerin
 **Fix.** The array's answer lowers it, unless the path has come back meanwhile.
 
 **Test.** `KeyBudget.ASpareThatHasWokenKnowsAPeersPreemptionFromItsOwn`.
+
+**Cost.** None is known, and none was measured.

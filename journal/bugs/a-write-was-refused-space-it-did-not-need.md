@@ -9,3 +9,5 @@
 **Fix.** If the block is private by then, the write is tried once more.
 
 **Test.** `test_deleting_a_snapshot_that_had_a_clone_relieves_a_full_volume`.
+
+**Cost.** None is known, and none was measured.

@@ -7,3 +7,5 @@ An independent reading gave the lead. With the folder of names put back from an 
 **Fix.** The file has the keys of the lives that it covers. Any other life is treated as another machine's.
 
 **Test.** `has_an_old_copy_of_its_bindings` in `tests/storage/test_taking_a_name.py`.
+
+**Cost.** A host with an old copy can need `--no-old-writes` once.

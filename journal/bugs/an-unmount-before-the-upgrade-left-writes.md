@@ -7,3 +7,5 @@ An independent test of the fix for [such unmounts](an-unmount-with-a-path-down-l
 **Fix.** It always does so. c9a541fd never reads that table.
 
 **Test.** `follows_one_before_the_upgrade` in `tests/storage/test_taking_a_name.py`.
+
+**Cost.** That step at each unmount.

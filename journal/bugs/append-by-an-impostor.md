@@ -27,5 +27,14 @@ Three things went wrong on the way. The first rule compared only sizes, and gave
 The first code waited for the lease before a write had taken its place in line, so the pieces of any large append could overtake each other. And the
 stricter rule showed that a tenure's first change made the writer's own inode old, since the mark that dates an inode moved then. Existing tests caught all three.
 
-**What cannot be cured.** If the file has grown only by zeros, such a program's append lands at the old end, on those zeros. A real QEMU's next cluster
-goes to that very place after an extension, in a request that is the same in every field, and it must not fail. No other byte is lost. The check reads at most 16 MiB of zeros.
+**Growth by zeros.** A real QEMU's next cluster goes to the old end after an extension, in a request that is the same in every field as such a program's append, and it must not fail.
+The first rule for that read `/proc/TID/syscall`, and gave no trust to a `pwritev2` with `RWF_APPEND`. It missed an asynchronous append, whose flags are in the caller's memory, and a plain write could earn the trust just before an append (L15).
+To trust no zeros was the first rule above, which failed a real QEMU. To make the plain write wait for the notice would let another user's locked page hold a guest up.
+
+The requests are alike, but the executables are not. Before zeros earn the trust, a child now searches the executable for `block/file-posix.c`, which the assertions of QEMU's driver for files put there.
+QEMU cannot be built without those. All five of Debian's programs have it, within their first 12 MB. Any other program is judged as usual, and gets `EINTR`. One that embeds the string on purpose can still have its own append land on zeros, in a file that it may write anyway.
+
+That costs one child process for each such descriptor, as before. If the child cannot read the executable within 5 s, a real QEMU gets that `EINTR`.
+A child that is stuck there keeps one of the 16 places in which that user's programs are identified, so a deep queue of such writes could take them all. That was found by reading.
+An independent test put `qemu-io` itself on a stalled FUSE mount, and it waited out the stall. After 8 s it was in a page fault, and in no call of ours. Probably the child's open had dropped its cached pages.
+`test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_zeros` and `test_nor_does_it_land_on_those_zeros_if_its_call_cannot_be_seen` show it, and `tests/filesystem/test_guests_sizes.py` that a real QEMU is spared.

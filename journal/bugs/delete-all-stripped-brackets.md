@@ -7,3 +7,5 @@ An independent test of backups found it. Fixed.
 **Fix.** The option expects all its words, and takes no extra ones.
 
 **Test.** `tests/filesystem/test_commands_once.py`.
+
+**Cost.** None is known, and none was measured.

@@ -1,12 +1,14 @@
 # Each write waits for a handoff by itself
 
-A delay. Open. Found by seed 34042266, in a campaign of new seeds.
+A delay. Fixed. Found by seed 34042266, in a campaign of new seeds.
 
 **How it showed.** The simulation's check of P5 found a request still waiting after three minutes. A host had been named as successor, and the writer never let go.
 Three writes there were each refused, rightly, but 63 s apart. It was not run on real processes.
 
-**Cause.** By the run's story: a named successor waits about a minute for the release, and the writes of one image make their claims in turn.
+**Cause.** A named successor waits about a minute for the release. The writes of one image make their claims in turn, and each began to count only when its turn came.
 
-**Fix.** None was tried. A refusal could be passed to every write that was already waiting, but one that came just before it would then not get its minute.
+**Fix.** A request counts from its coming. One whose time has passed in the line still makes one attempt. To pass a refusal on to all that wait would have cost a late write its minute.
 
-**Test.** `test_writes_that_wait_for_a_handoff_are_refused_together`, which is expected to fail. It is that seed, so a change of the core's timing can make it miss.
+**Cost.** None.
+
+**Test.** The scenario `writes_that_wait_for_a_handoff_are_refused_together` breaks P5 without the fix. It replaces that seed, which had stopped showing the bug.

@@ -9,8 +9,8 @@ over.
 device.
 
 **Fix.** Every answer to a read, refusals included, is sent by [a pool's thread](kept-answering-threads.md), of which a user can take eight. A worker would not do, for
-its other guests would wait for ever. A file export's device is closed in the background. Answers that wait keep their buffers,
-and a thread that is stuck keeps its process from ending: that is a known issue. Without `FUSE_ASYNC_DIO` the caller would lock
+its other guests would wait for ever. A file export's device is closed in the background. Answers that wait keep their buffers:
+that is [a known issue](stuck-answer.md). Without `FUSE_ASYNC_DIO` the caller would lock
 its own pages, but each guest would have one request at a time.
 
 **Test.** In `tests/filesystem/test_hostile_tenants.py`, `test_a_read_into_a_locked_page_does_not_stop_the_heartbeat` and

@@ -9,3 +9,5 @@
 **Fix.** It refuses a mounted host that lacks the feature `policies`.
 
 **Test.** `test_a_host_of_the_first_release_cannot_be_drained`.
+
+**Cost.** Such a host must be upgraded before it can be drained.

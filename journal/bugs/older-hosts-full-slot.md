@@ -9,3 +9,5 @@
 **Fix.** A slot that wants over 48 regions has none of them, so decoding stops there. Its list is cut to 48, so that a takeover can write it.
 
 **Test.** `Slot.TheFullestOfTheFirstReleaseIsReadAndCanBeWrittenAgain`.
+
+**Cost.** None is known, and none was measured.

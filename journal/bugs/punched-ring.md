@@ -1,18 +1,17 @@
 # A QEMU stopped the heartbeat by punching a hole in its ring
 
-Broken: P12. Fixed, but [not for memory that is being shared](punch-while-sharing.md). Found by the review of c8361e0.
+Broken: P12. Fixed. Found by the review of c8361e0.
 
 **How it showed.** The core waited in a page fault for a punch whose thread was starved, and its host was taken over.
 
 **Cause.** On a host with no swap the core touched guests' memory. A sealed memfd was believed never to block.
 
 **Fix.** What [hosts with swap](../swapped-guests.md) did is now the only way. Lending a guest's pages to the array's connection
-is gone, and so is the pool's moving of rings. The guests that share the worker still wait: that is a known issue. The core also
-still calls `mmap` on the guest's file, which takes locks that a punch holds; a thread would not help there, since the whole
-address space is locked meanwhile.
+is gone, and so is the pool's moving of rings. That left the guests of the same worker waiting (T3), until each guest's
+memory got [a process of its own](../tenants-apart.md).
 
 **Test.** In `tests/filesystem/test_hostile_tenants.py`, `test_a_slow_punch_in_a_ring_does_not_stop_the_heartbeat` sees the slot
-stand still without the fix.
+stand still without the fix. `test_a_slow_punch_in_a_ring_holds_up_no_other_guest` shows T3.
 
 **Cost.** What that entry measured: a first write takes about 1.1 ms in place of 0.7, and all data is copied. A quiet ring may
 share a worker with a busy one.

@@ -26,6 +26,6 @@ for 90 s now gets its host taken over, since the login of the 85th second is wai
 when a port that had swallowed logins was mended 10 s before the other died, all I/O stopped for 45 s, where it had not stopped at all.
 
 **Since then.** A wait of 60 s is followed by one of 20, so a login is fresh at 105 s, and an outage cuts short the long login of a failed path. The scenarios
-`logins_that_are_swallowed_for_90_s_cost_only_time` and `a_port_that_swallowed_logins_is_used_as_soon_as_the_other_dies` show those. Logins that are swallowed for
-between 105 and 120 s still cost a takeover: `test_logins_that_are_swallowed_for_most_of_the_stale_window_cost_only_time` is expected to fail.
+`logins_that_are_swallowed_for_90_s_cost_only_time` and `a_port_that_swallowed_logins_is_used_as_soon_as_the_other_dies` show those.
+Logins that are swallowed for longer [were cured later](a-login-outlasted-the-stale-window.md).
 A lagging login makes the board wait a second longer, and the bound of two resets is back.

@@ -9,3 +9,5 @@
 **Fix.** An unreadable mark counts as set. A walk passes over an unreadable record, and a file keeps the quotas that it had. An unreadable file counts as empty.
 
 **Test.** `test_unreadable_attributes_of_the_root_lift_no_quota`, `test_an_unreadable_inode_fails_no_neighbours_write`.
+
+**Cost.** None is known, and none was measured.

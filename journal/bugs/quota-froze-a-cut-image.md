@@ -9,3 +9,5 @@
 **Fix.** That one block passes the quota.
 
 **Test.** `test_an_image_that_is_cut_at_the_quota_can_be_overwritten`.
+
+**Cost.** A quota can be exceeded by that block.

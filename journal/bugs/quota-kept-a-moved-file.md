@@ -9,3 +9,5 @@
 **Fix.** It adds only those that have no name.
 
 **Test.** `test_an_idle_file_that_is_moved_out_is_not_charged`.
+
+**Cost.** None is known, and none was measured.

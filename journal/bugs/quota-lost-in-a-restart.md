@@ -9,3 +9,5 @@
 **Fix.** Its inode has that as its parent.
 
 **Test.** `test_an_unnamed_file_keeps_its_quota_through_a_restart`.
+
+**Cost.** None is known, and none was measured.

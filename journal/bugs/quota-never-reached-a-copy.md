@@ -9,3 +9,5 @@
 **Fix.** A copy is metered. Quotas that are over 3 s old are read again before a reservation, and beside a write that takes a block.
 
 **Test.** `test_a_new_quota_reaches_an_idle_file_on_another_host`, `test_a_copy_is_metered`.
+
+**Cost.** Those reads of the quotas.

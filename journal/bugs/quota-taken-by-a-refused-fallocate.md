@@ -9,3 +9,5 @@
 **Fix.** Both count the holes in the range.
 
 **Test.** `test_a_refused_extension_takes_nothing`.
+
+**Cost.** None is known, and none was measured.

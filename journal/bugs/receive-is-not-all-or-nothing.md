@@ -1,6 +1,6 @@
 # `atsfs receive` could spoil an image on a volume
 
-Fixed, but for the size when a host dies in the commit (W160). Independent tests of backups found these.
+Fixed; [the size](receive-leaves-the-wrong-size.md) came later. Independent tests of backups found these.
 
 **How it showed.**
 - After a takeover, it rolled back what a VM had written since.

@@ -10,3 +10,5 @@ The image has the snapshot's content, at two of the steps with zeros at its end.
 **Fix.** None was tried. The rollback's branch could stand for the request, but only until the collector closes it.
 
 **Test.** `test_a_rollback_goes_on_through_a_crash_before_the_volume_is_upgraded`, which is expected to fail.
+
+**Cost.** None is known, and none was measured.

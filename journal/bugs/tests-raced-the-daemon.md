@@ -24,3 +24,13 @@ and once in 22 of 24. Now a command that outlasts its request counts as a comman
 We did not see that again in 120 runs. It would happen if the stall caught work in the background, so the test now stops only when nothing is held.
 
 **A count of a worker's sleeps.** The test read the name of each of the daemon's threads, and once a brief one had just ended. It now passes over those.
+Three more tests read the state of each thread in that way. They now share `thread_states`.
+
+**A switchover into a stall.** The test ended the stall only after QEMU had answered `migrate-continue`. Once that answer never came, as happens if QEMU meets the stall first. The stall now ends in either order.
+
+**A stale word.** Tests stopped slowing the migrations of targets that have a word. One test's word is stale on purpose, so it met D12. That migration is slowed again, as it was before.
+
+**Formats on Linux LIO.** `format` now reads all of such a LUN, which took two emulated machines over 100 s. Three tests that are about other things give `--new-lun`, which reads samples as before. The test of a spare on LIO still reads all.
+
+**Ten writes for eight images.** A test knows its images' writes by their length, and once counted two more while setting up. They were probably the two copies of a journal's write, or repetitions;
+the failure did not show them. The set-up now counts the places in the images, and prints the writes if that fails. [A second reader](../reviews/changed-tests-of-recoveries.md) found it as strict.

@@ -11,3 +11,5 @@
 **Test.** The seed is among the regression seeds.
 
 A second reader followed the code, and found the checker as strict as before.
+
+**Cost.** None is known, and none was measured.

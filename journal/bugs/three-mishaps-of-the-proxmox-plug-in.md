@@ -11,3 +11,5 @@ An independent test found them before the plug-in was released. `tests/proxmox/t
 `atsfs protect` on templates would also have cured the second, but then nobody could customise one.
 
 **Attacks.** The first fix missed a holder on the same node, which it now waits for. The third misses memory on other storage, where no note is made (D100).
+
+**Cost.** None is known, and none was measured.

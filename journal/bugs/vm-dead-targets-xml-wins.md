@@ -9,3 +9,5 @@
 **Fix.** Only a disk that the XML's own host has lost counts, by [the table](../restarting-domains.md#whether-an-xml-is-current). A change of disks also removes other hosts' copies again.
 
 **Test.** `test_a_disk_that_another_host_has_lost_does_not_make_an_xml_current`.
+
+**Cost.** None is known, and none was measured.

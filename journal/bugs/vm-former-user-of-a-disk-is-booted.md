@@ -7,6 +7,8 @@
 **Cause.** A lease names a host and no domain, so the new domain's hold vouched for the old XML.
 
 **Fix.** When a domain first holds its disks, its follower marks as outdated each leftover XML of that host that writes one of them, unless that is shareable. That takes no space. `vm list` now says `outdated` whoever holds the disk.
-It compares paths, and only on volumes where the new domain holds a disk. So it misses a path through a symbolic link, and the copy of the XML on another volume.
+What that misses is caught by [stamps](vm-recovery-misses-a-last-change.md).
 
 **Test.** `test_a_lost_domain_whose_disk_another_has_got_is_not_booted_in_its_place`.
+
+**Cost.** None is known, and none was measured.

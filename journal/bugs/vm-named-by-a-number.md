@@ -9,3 +9,5 @@
 **Fix.** The resumer and `autostart` give the UUID. The follower checks the UUID of the XML that it gets.
 
 **Test.** `test_a_name_that_is_another_domains_id_ends_the_right_domain`.
+
+**Cost.** None is known, and none was measured.

@@ -10,3 +10,5 @@
 so a boot would bring back [the boot of an old disk](vm-failed-start-boots-an-old-disk.md).
 
 **Test.** `test_a_domain_that_an_older_host_failed_to_start_is_left_to_a_newer`, which is expected to fail.
+
+**Cost.** None is known, and none was measured.

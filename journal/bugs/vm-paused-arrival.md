@@ -9,3 +9,5 @@
 **Fix.** A guest that awaits its first hold also keeps its file from being removed. Its XML has the ticket with which it came. It is lost if that ticket is still the last and its host has been taken over or has rebooted.
 
 **Test.** `test_a_domain_that_arrives_paused_keeps_its_disk_and_is_recovered`.
+
+**Cost.** A paused arrival's image cannot be deleted.

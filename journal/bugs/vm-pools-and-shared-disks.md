@@ -9,3 +9,5 @@
 **Fix.** The recovery refreshes the domain's pools, and lets this host hold a shareable disk.
 
 **Test.** `test_domains_that_share_a_disk_or_use_a_pool_are_recovered`.
+
+**Cost.** A recovery waits for that refresh.

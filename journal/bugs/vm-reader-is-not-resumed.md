@@ -9,3 +9,5 @@
 **Fix.** It also looks at backing images, read-only disks and firmware.
 
 **Test.** `test_a_domain_that_only_reads_a_volume_is_resumed`.
+
+**Cost.** None is known, and none was measured.

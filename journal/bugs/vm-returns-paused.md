@@ -9,3 +9,5 @@
 **Fix.** The follower also removes it if the domain has arrived with its disk's last ticket. It looks once, so a twin that goes stale later does not.
 
 **Test.** `test_a_domain_that_comes_back_paused_to_where_it_was_lost_is_recovered_again`.
+
+**Cost.** None is known, and none was measured.

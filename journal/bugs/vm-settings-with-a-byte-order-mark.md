@@ -9,3 +9,5 @@
 **Fix.** They read it as `utf-8-sig`.
 
 **Test.** `test_settings_may_begin_with_a_byte_order_mark`.
+
+**Cost.** None is known, and none was measured.

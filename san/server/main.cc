@@ -188,9 +188,10 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
               {"no-lun", Strangers::no_lun}},
              "What a name that is not admitted meets (default refuse)");
   serve.add_option("--admit", options.target.admitted, "Admit only these initiator names");
-  // Off by default, as on tgt: digests cost each transfer a copy and a checksum.
-  serve.add_flag("--allow-digests", options.target.allows_digests,
-                 "Use digests if the initiator prefers them, as LIO does");
+  options.target.allows_digests = true;
+  serve.add_flag(
+      "--allow-digests,!--no-digests", options.target.allows_digests,
+      "Use digests if the initiator prefers them, as LIO does (default), or none, as tgt");
   serve.add_flag("--varied-manner", options.target.varied_manner,
                  "Each connection draws its iSCSI terms and ways at random");
   add_personality(serve, options.array);

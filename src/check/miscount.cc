@@ -25,4 +25,25 @@ Task<Result<std::optional<int64_t>>> find_miscount(const Reader& reader) {
   co_return int64_t(marked - *reported);
 }
 
+Task<Result<int64_t>> count_marked_blocks(const Reader& reader, RecordsByRegion unreplayed) {
+  const Geometry& geometry = reader.geometry();
+  Result<int64_t> marked = 0;
+  const Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
+    auto found = decode<RegionRecord>(bytes, geometry, address);
+    if (!found) marked = fail(found.error());
+    if (!marked) return;
+    RegionRecord& region = found->record;
+    if (const auto its =
+            unreplayed.extract(RegionIndex{uint32_t(address - geometry.region_table)})) {
+      for (const JournalRecord& record : its.mapped()) {
+        if (region.owner && record.region_tenure == region.tenure)
+          region.used.set(geometry.offset_in_region(record.block), record.used_change() > 0);
+      }
+    }
+    *marked += region.used.count();
+  };
+  CO_TRY(co_await reader.scan(all_regions(geometry), visit));
+  co_return marked;
+}
+
 }  // namespace atsfs::check

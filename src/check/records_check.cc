@@ -4,6 +4,7 @@
 #include "check/names_check.h"
 #include "check/reading/maps.h"
 #include "check/reading/registry.h"
+#include "layout/former_hosts.h"
 
 namespace atsfs::check {
 namespace {
@@ -90,6 +91,20 @@ Task<Status> check_unused_roots(const Reader& reader, const Catalog& catalog, Fi
   co_return ok();
 }
 
+// Each record there has a second copy in another page.
+Task<Status> check_former_hosts(const Reader& reader, Findings& findings) {
+  if (!reader.superblock().features.has(Feature::initiator_names)) co_return ok();
+  const Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
+    const uint64_t page = round_down(address.value, page_sectors);
+    if (!is_garbled_slot(bytes)) return;
+    findings.add(
+        {Problem::degraded_mirror, page},
+        "the page of former hosts at sector {} is damaged; a repair on a mountpoint mends it",
+        page);
+  };
+  co_return co_await reader.scan({former_host_table, former_hosts}, visit);
+}
+
 }  // namespace
 
 Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
@@ -107,6 +122,7 @@ Task<Result<Findings>> look_at_records(const Reader& reader, Report& report) {
   for (const auto& [address, bucket] : names.buckets) note_if_damaged(bucket, address, findings);
   CO_TRY(co_await scan_for_damage<EventRecord>(reader, all_events(geometry), findings));
   CO_TRY(co_await scan_for_damage<XattrRecord>(reader, all_xattrs(geometry), findings));
+  CO_TRY(co_await check_former_hosts(reader, findings));
   CO_TRY(co_await check_unused_roots(reader, catalog, findings));
 
   report.active_hosts = registry.active().size();

@@ -26,6 +26,32 @@ bool may_wait_for_a_flush(const HostSession& session, Sector address, Lane lane)
   return !is_own_slot || !guard("heartbeat_waits_for_no_flush");
 }
 
+// Only its slot tells such a host that it was taken over, so a damaged one may have said that.
+bool is_the_only_proof_of_life(const HostSession& session, Sector address) {
+  return !session.fencing().every_command_vouches() && session.self() &&
+         address == session.geometry().slot(session.self().slot);
+}
+
+// A heartbeat is sent again for any time, so the host ends before a takeover of it can have.
+Task<Result<bool>> only_while_confirmed(HostSession& session, Task<Result<bool>> swap) {
+  constexpr Duration step = 10ms;
+  std::optional<TimerId> timer;
+  std::function<void()> check = [&] {
+    timer.reset();
+    if (session.may_answer_at(session.runtime().now() + step)) {
+      timer = session.runtime().schedule(step, check);
+    } else {
+      (void)session.fence(
+          "this host's slot is damaged and its heartbeat overdue, so it may have been taken over");
+    }
+  };
+  check();
+  CO_TRY(session.alive());
+  const Result<bool> won = co_await std::move(swap);
+  if (timer) session.runtime().cancel(*timer);
+  co_return won;
+}
+
 SwapReply reply_of(const Result<bool>& won) {
   if (won) return SwapReply::miscompare;
   return failed_with(won, Code::no_space) ? SwapReply::no_space : SwapReply::failure;
@@ -108,7 +134,12 @@ Task<Result<SectorBytes>> ClaimedSector::exchange(const SectorBytes& desired, Da
   Backoff backoff(session_, 20ms, 1s);
   for (int attempt = 1;; ++attempt) {
     ATSFS_ASSERT(attempt <= max_tries);
-    Result<bool> won = co_await swap(expected, desired);
+    Task<Result<bool>> plain = swap(expected, desired);
+    const bool may_revive =
+        is_the_only_proof_of_life(session_, address_) && !open_envelope(expected);
+    Task<Result<bool>> swapping =
+        may_revive ? only_while_confirmed(session_, std::move(plain)) : std::move(plain);
+    Result<bool> won = co_await swapping;
     if (won && *won) co_return desired;
     if (failed_with(won, Code::fenced)) co_return fail(won.error());
     const bool must_read_back = !won || guard("miscompare_is_read_back");

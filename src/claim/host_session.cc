@@ -112,6 +112,7 @@ std::unexpected<Error> HostSession::fence(std::string reason) {
 void HostSession::note_heartbeat(Instant sent) {
   ATSFS_ASSERT(self_);
   device_.set_grace(superblock().grace());
+  device_.set_end_of_stale_window(sent + superblock().stale_window);
   if (!fencing_.every_command_vouches() || !guard("no_clock_vouches_for_memory"))
     claims_held_until_ = std::max(claims_held_until_, sent + confirmation_span());
   confirm_until(sent + confirmation_span());

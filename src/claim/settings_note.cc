@@ -1,5 +1,8 @@
 #include "claim/settings_note.h"
 
+#include "base/hooks.h"
+#include "claim/fencing.h"
+
 namespace atsfs {
 namespace {
 
@@ -26,6 +29,17 @@ Task<Result<uint64_t>> read_version_of_copy(HostSession& session) {
   co_return copy ? copy->stamp.version : 0;
 }
 
+// Zeros are a plain write. With timed fencing only a slot gives that a deadline, and makes a later
+// format wait for it.
+Status require_a_way_to_mend(HostSession& session, std::span<const uint8_t> note) {
+  if (!is_unreadable(note) || session.self() || !session.fencing().lets_hosts_outlast_a_format())
+    return ok();
+  return fail(
+      Code::io,
+      "the note of the volume's settings cannot be read; give this command a mountpoint once, "
+      "which writes it again");
+}
+
 }  // namespace
 
 Task<Result<SettingsNote>> read_settings_note(Device& device, const Geometry& geometry) {
@@ -43,6 +57,11 @@ Task<Status> require_latest_settings(Device& device, const Geometry& geometry) {
 Task<Status> prepare_note_for_a_change(HostSession& session) {
   const Geometry& geometry = session.geometry();
   CO_ASSIGN(const SettingsNote note, co_await read_settings_note(session.device(), geometry));
+  if (note.version == 0 && !session.self()) {
+    CO_ASSIGN(const Bytes bytes,
+              co_await session.read_table(geometry.settings_note(), 1, Lane::metadata));
+    CO_TRY(require_a_way_to_mend(session, bytes));
+  }
   if (note.later) co_return has_gone_back();
   if (note.version == 0) co_return ok();
   CO_ASSIGN(const SectorBytes first, co_await read_or_zeros(session.device(), superblock_address));
@@ -68,10 +87,14 @@ Task<Status> note_settings(HostSession& session) {
     std::ranges::copy(old, expected.begin());
     encode(original.record, geometry, address, original.stamp, desired);
     if (expected == desired) co_return ok();
+    CO_TRY(require_a_way_to_mend(session, old));
     CO_TRY(co_await session.barrier(Lane::metadata));  // what was read may not be durable yet
     if (is_unreadable(old)) {  // it cannot be compared until a write has mended it
-      const Bytes zeros(page_bytes);
-      CO_TRY(co_await session.write(address, zeros, Lane::metadata));
+      // Not by write(), which the device expects to find again, while any peer may replace these.
+      const Extent page{address, page_sectors};
+      CO_TRY(co_await session.zero({&page, 1}, Lane::metadata));
+      if (!guard("zeros_in_the_note_are_no_witness"))
+        CO_TRY(co_await session.write(address, Bytes(page_bytes), Lane::metadata));
     } else {
       CO_TRY(co_await session.compare_and_write(address, expected, desired, Lane::metadata));
     }

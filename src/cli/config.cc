@@ -23,9 +23,9 @@ Status apply_file(CLI::App& app, const std::string& file) {
         return fail(Code::invalid, "{}: there is no setting \"{}\". See `atsfs mount --help`", file,
                     key.str());
       }
-      if (key == "no-old-writes") {
-        return fail(Code::invalid, "{}: give --no-old-writes on the command line, for one mount",
-                    file);
+      if (key == "no-old-writes" || (key == "restore-reservation" && to_text(value) != "false")) {
+        return fail(Code::invalid, "{}: give --{} on the command line, for one mount", file,
+                    key.str());
       }
       if (option->count() == 0) option->add_result(to_text(value))->run_callback();
     }

@@ -6,8 +6,10 @@
 
 namespace atsfs::cli {
 
-bool is_drained(const std::filesystem::path& mountpoint, const std::string& host) {
-  return getxattr(mountpoint.c_str(), (drained_xattr + host).c_str(), nullptr, 0) >= 0;
+Result<bool> is_drained(const std::filesystem::path& mountpoint, const std::string& host) {
+  if (getxattr(mountpoint.c_str(), (drained_xattr + host).c_str(), nullptr, 0) >= 0) return true;
+  if (errno == ENODATA || errno == EOPNOTSUPP) return false;
+  return fail_with_errno(Code::io, "cannot tell whether {} is drained, so try again", host);
 }
 
 Status set_drained(const std::filesystem::path& mountpoint, const std::string& host, bool on) {

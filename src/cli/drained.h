@@ -9,7 +9,7 @@
 namespace atsfs::cli {
 
 // Never, for a user who is not root.
-bool is_drained(const std::filesystem::path& mountpoint, const std::string& host);
+Result<bool> is_drained(const std::filesystem::path& mountpoint, const std::string& host);
 Status set_drained(const std::filesystem::path& mountpoint, const std::string& host, bool on);
 Error host_is_drained(const std::string& host);
 

@@ -19,10 +19,7 @@ struct LockedFile : FileDescriptor {
     std::swap<FileDescriptor>(*this, other);
     return *this;
   }
-  ~LockedFile() {
-    flock all{.l_type = F_UNLCK};
-    if (*this) fcntl(number(), F_OFD_SETLK, &all);
-  }
+  ~LockedFile();
 };
 
 Error being_written(const std::string& path);
@@ -32,13 +29,16 @@ Status keep_writers_out(int file, const std::string& path);
 // Its guest would go on, and lose all that it wrote to a file that no longer has a name. On atsfs
 // none can start while the result is open.
 Result<LockedFile> hold_for_replacement(const std::filesystem::path& path);
-// Locks it as a guest would. It fails while anybody writes the file, or has it as a backing file.
-// On atsfs none can start. Elsewhere the result is open only for reading, so that
+// Locks it as a guest would. It fails while anybody writes the file, has locked it, or has it as a
+// backing file. On atsfs none can start. Elsewhere the result is open only for reading, so that
 // is_open_for_writing() can still find another.
 Result<LockedFile> hold_alone(const std::filesystem::path& path);
-// Waits for every other `atsfs resize` of that image, on any host.
+// Waits for every other `atsfs resize` of that image, and for a `receive` that is changing it, on
+// any host.
 Result<LockedFile> hold_for_resizing(const std::filesystem::path& path);
 
+// By any other program, with flock or fcntl. QEMU's own bytes do not count.
+Status check_is_unlocked(int file, const std::string& path);
 Status check_still_named(int file, const std::filesystem::path& path);
 
 }  // namespace atsfs::cli

@@ -101,6 +101,18 @@ Status IncomingStream::make_room_in(int file) {
   });
 }
 
+Result<ChangedRanges> IncomingStream::list_changes() {
+  ChangedRanges ranges;
+  TRY(read_records([&](StreamRecord record, const Bytes&) {
+    if (record.kind == StreamRecord::Kind::end) return ok();
+    if (ranges.empty() || ranges.back().second != record.offset)
+      ranges.emplace_back(record.offset, 0);
+    ranges.back().second = record.offset + record.length;
+    return ok();
+  }));
+  return ranges;
+}
+
 Result<IncomingStream> IncomingStream::spool_to(int spool) {
   ASSIGN(const File file, buffered(spool, "w"));
   StreamEncoder encoder;

@@ -8,6 +8,8 @@
 
 namespace atsfs::cli {
 
+using ChangedRanges = std::vector<std::pair<uint64_t, uint64_t>>;  // begins and ends, in order
+
 class IncomingStream {
  public:
   // Reads the header, from where `descriptor` stands.
@@ -16,7 +18,7 @@ class IncomingStream {
   const StreamHeader& header() const { return decoder_.header(); }
   bool shows_progress() const { return shows_progress_; }
 
-  // Only one of these four may be called, and once.
+  // Only one of these five may be called, and once.
   // Gives `file` the stream's size and writes to it, so a failure leaves that half done. A file
   // that has the base's content, or is half done, then has the snapshot's.
   Status apply_to(int file);
@@ -25,6 +27,7 @@ class IncomingStream {
   Status make_room_in(int file);
   // Verifies all of it, keeps it in the empty file `spool`, and returns it from there.
   Result<IncomingStream> spool_to(int spool);
+  Result<ChangedRanges> list_changes();
   Status skip() {
     return read_records([](StreamRecord, const Bytes&) { return ok(); });
   }

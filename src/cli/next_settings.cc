@@ -3,21 +3,27 @@
 #include <ranges>
 
 #include "cli/config.h"
+#include "cli/digest_rule.h"
 #include "cli/target.h"
 #include "daemon/lun_commands.h"
 #include "daemon/metrics.h"
+#include "device/iscsi/iscsi_connection.h"
+#include "device/logins.h"
 
 namespace atsfs::cli {
 namespace {
 
 constexpr Duration longest_answer = 10s;
 // The rules of all other settings are applied as the files are read.
-constexpr std::array checked_settings{"config", "url", "initiator-name", "chap-secret-file",
-                                      "metrics"};
+constexpr std::array checked_settings{"config",           "url",     "initiator-name",
+                                      "chap-secret-file", "metrics", "run-directory",
+                                      "allow-no-digests"};
 
 using Settings = std::map<std::string, std::string>;
 
 Task<Result<Json>> answer_with(Json answer, Json /*request*/) { co_return answer; }
+
+Task<Status> ask_nothing(Path& /*path*/) { co_return ok(); }
 
 Result<Settings> read_settings_anew(CLI::App& app, Settings on_command_line) {
   for (const char* key : checked_settings) {
@@ -60,6 +66,31 @@ Status try_login(OpenOptions login, const std::string& present_url, const Device
   return ok();
 }
 
+// The present sessions outlast a change of the array's secrets, initiators or digests. An array
+// that is away is no obstacle, since the next daemon waits for it.
+Status check_login_is_still_allowed(OpenOptions login) {
+  if (uses_kernel_paths(login.url)) return ok();
+  EventLoop loop;
+  login.role = KeyKind::host;
+  ASSIGN(login, with_portals(login));
+  const Status tried = loop.run(ask_any_path(loop, login, ask_nothing, login_limit));
+  const bool is_denied = !tried && tried.error().message.contains(iscsi::target_denies_it);
+  return is_denied || failed_with(tried, Code::invalid) ? tried : ok();
+}
+
+// What a daemon saves for the next lies there. The default is named for the host and the LUN.
+Status check_run_directory(const std::filesystem::path& present, const std::string& next,
+                           const std::string& host) {
+  constexpr size_t digits_of_the_lun = 16;
+  const std::string name = present.filename(), prefix = host + "-";
+  const bool is_the_default =
+      name.starts_with(prefix) && name.size() == prefix.size() + digits_of_the_lun;
+  std::error_code ignored;
+  if (next.empty() ? is_the_default : equivalent(present, full_path(next), ignored)) return ok();
+  return fail(Code::invalid, "its run directory must stay {} until the volume is unmounted",
+              present.string());
+}
+
 }  // namespace
 
 Json settings_on_command_line(CLI::App& app) {
@@ -72,11 +103,10 @@ Json settings_on_command_line(CLI::App& app) {
 }
 
 void add_settings_command(Daemon& daemon, const Json& on_command_line, const OpenOptions& login) {
-  const Json answer{{"command_line", on_command_line},
-                    {"started_in", starting_directory()},
-                    {"host", daemon.host_name()},
-                    {"url", login.url},
-                    {"login", digest_of_login(login).value_or(0)}};
+  const Json answer{
+      {"command_line", on_command_line},      {"started_in", starting_directory()},
+      {"host", daemon.host_name()},           {"url", login.url},
+      {"run_directory", login.run_directory}, {"login", digest_of_login(login).value_or(0)}};
   daemon.add_command("settings", std::bind_front(answer_with, answer));
 }
 
@@ -92,12 +122,19 @@ Status check_next_settings(CLI::App& app, const std::string& mountpoint, bool tr
 
   OpenOptions login{.url = next["url"], .initiator_name = next["initiator-name"]};
   ASSIGN(login.host_name, field<std::string>(present, "host"));
+  if (const Result<std::string> directory = field<std::string>(present, "run_directory")) {
+    TRY(check_run_directory(*directory, next["run-directory"], login.host_name));
+    const bool is_waived =
+        next.contains("allow-no-digests") && find_option(app, "allow-no-digests")->as<bool>();
+    if (has_served_with_digests(*directory) && !is_waived)
+      login.without_digests = WithoutDigests::refuse;
+  }
   if (const std::string& file = next["chap-secret-file"]; !file.empty()) {
     login.chap_secret_file = full_path(file);
   }
   ASSIGN(const uint64_t digest, digest_of_login(login));
-  // With the same login, an array that is away is no obstacle, since the next daemon waits for it.
-  if (!tries_login || field<uint64_t>(present, "login") == digest) return ok();
+  if (!tries_login) return ok();
+  if (field<uint64_t>(present, "login") == digest) return check_login_is_still_allowed(login);
 
   ASSIGN(const std::string present_url, field<std::string>(present, "url"));
   ASSIGN(const Json answer, call_daemon(mountpoint, {{"command", "lun"}}, longest_answer));

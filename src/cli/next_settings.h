@@ -15,7 +15,7 @@ Json settings_on_command_line(CLI::App& app);
 void add_settings_command(Daemon& daemon, const Json& on_command_line, const OpenOptions& login);
 
 // Replaces `app`'s settings with those that the successor of the daemon at `mountpoint` would have.
-// If it would log in otherwise than that one, and `tries_login`, such a login must find the LUN.
+// With `tries_login`, the array must not deny its login, and a changed one must find the LUN.
 Status check_next_settings(CLI::App& app, const std::string& mountpoint, bool tries_login);
 
 }  // namespace atsfs::cli

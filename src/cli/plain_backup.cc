@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "cli/backup_digest.h"
 #include "cli/output.h"
 #include "cli/replacement.h"
 #include "cli/source_watch.h"
@@ -74,6 +75,7 @@ Result<FileDescriptor> open_to_change(const fs::path& path, const LockedFile& he
 // Nothing keeps out a program that takes no lock.
 Status check_nobody_came(const fs::path& path, int file, const struct stat& before) {
   if (is_open_for_writing(file)) return fail(being_written(path));
+  TRY(check_is_unlocked(file, path));
   struct stat now;
   const bool is_the_same = fstat(file, &now) == 0 && now.st_size == before.st_size &&
                            now.st_mtim.tv_sec == before.st_mtim.tv_sec &&
@@ -108,9 +110,22 @@ Result<std::unique_ptr<StagedFile>> stage_a_successor(const fs::path& path, int 
   return staged;
 }
 
+// No other IncomingStream of that spool may be open, since they would share its position.
+Result<IncomingStream> reopen(int spool, bool shows_progress = false) {
+  if (lseek(spool, 0, SEEK_SET) != 0) return fail_with_errno(Code::io, "cannot read the stream");
+  return IncomingStream::open(spool, shows_progress);
+}
+
+Result<ChangedRanges> changes_of(Result<IncomingStream> stream) {
+  TRY(stream);
+  return stream->list_changes();
+}
+
 // `file` has its changing name.
-Status apply_and_give_back(const fs::path& path, int file, IncomingStream& spooled) {
+Status apply_and_give_back(const fs::path& path, int file, IncomingStream& spooled,
+                           const ChangedRanges& changed) {
   Status status = spooled.apply_to(file);
+  if (status) status = note_new_digest(file, spooled.header(), changed);
   if (status) status = mark_plain_backup(file, spooled.header());
   if (status) status = move_durably(changing_name(path), path);
   if (status) {
@@ -136,7 +151,9 @@ Result<FileDescriptor> prepare_to_change(const fs::path& path, const LockedFile&
 Status change_in_place(const fs::path& path, const LockedFile& held, const struct stat& before,
                        IncomingStream& stream) {
   ASSIGN(const auto spool, StagedFile::create(spool_name(path), 0600, O_RDWR));
-  ASSIGN(IncomingStream spooled, stream.spool_to(spool->descriptor()));
+  ASSIGN(const ChangedRanges changed, changes_of(stream.spool_to(spool->descriptor())));
+  TRY(note_what_stays(held.number(), stream.header(), changed));
+  ASSIGN(IncomingStream spooled, reopen(spool->descriptor()));
   TRY(spool->commit(true, [&]() -> Status {
     TRY(check_still_named(held.number(), path));
     return check_nobody_came(path, held.number(), before);
@@ -147,9 +164,8 @@ Status change_in_place(const fs::path& path, const LockedFile& held, const struc
     if (move_durably(changing_name(path), path)) unlink(spool_name(path).c_str());
     return fail(file.error());
   }
-  lseek(spool->descriptor(), 0, SEEK_SET);
-  ASSIGN(IncomingStream again, IncomingStream::open(spool->descriptor(), stream.shows_progress()));
-  return apply_and_give_back(path, file->number(), again);
+  ASSIGN(IncomingStream again, reopen(spool->descriptor(), stream.shows_progress()));
+  return apply_and_give_back(path, file->number(), again, changed);
 }
 
 }  // namespace
@@ -207,9 +223,25 @@ Result<std::optional<StreamHeader>> finish_plain_backup(const fs::path& path, bo
     return fail(Code::exists, "{} is in the way, and is no whole backup; remove it",
                 changing_name(path).string());
   }
-  ASSIGN(IncomingStream spooled, IncomingStream::open(spool.number(), shows_progress));
+  ASSIGN(const ChangedRanges changed, changes_of(reopen(spool.number())));
+  ASSIGN(IncomingStream spooled, reopen(spool.number(), shows_progress));
+  if (spooled.header().has_base() && !is_what_stays_noted(held.number(), spooled.header())) {
+    return fail(
+        Code::invalid,
+        "{} has no checksum, so nothing shows that it is as `atsfs receive` left it; move it "
+        "aside, and send a full stream. If an older atsfs left it, and you know that it is "
+        "untouched, that version can finish it",
+        changing_name(path).string());
+  }
+  ASSIGN(const bool is_as_left, has_what_stays(held.number(), spooled.header(), changed));
+  if (!is_as_left) {
+    return fail(Code::invalid,
+                "{} has changed since `atsfs receive` left it, so it is no whole backup; move it "
+                "aside, and send a full stream",
+                changing_name(path).string());
+  }
   ASSIGN(const FileDescriptor file, open_to_change(path, held));
-  TRY(apply_and_give_back(path, file.number(), spooled));
+  TRY(apply_and_give_back(path, file.number(), spooled, changed));
   say(stderr, "Finished receiving '{}', which had been cut off.\n", spooled.header().name);
   return spooled.header();
 }

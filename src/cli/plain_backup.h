@@ -3,7 +3,7 @@
 // An extended attribute says which snapshot the file is, and what its time was then. Under its own
 // name the file is always one whole snapshot. A full stream makes a new file, which takes the old
 // one's place. Changes go into the file itself. Meanwhile it is IMAGE.receiving, and the verified
-// stream lies beside it, so that the next receive can finish them.
+// stream lies beside it, so that the next receive can finish them, if nothing else has changed.
 #pragma once
 
 #include <filesystem>

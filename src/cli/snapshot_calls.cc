@@ -24,8 +24,19 @@ Result<uint64_t> inode_at(const std::filesystem::path& path) {
   return status.st_ino;
 }
 
+// It would do a repeated command twice, except for a create.
+Result<Json> call_an_older_daemon(const std::filesystem::path& path, const Json& request) {
+  if (request["command"] == "snapshot-create") return call_through_fences(path, request);
+  const Result<Json> answer = call_daemon(path, request);
+  if (!failed_with(answer, Code::io) && !failed_with(answer, Code::fenced)) return answer;
+  return fail(answer.error().code, "{}. The change may have been made", answer.error().message);
+}
+
 // See daemon/aims.h.
 Result<Json> ask_for_an_aim(const std::filesystem::path& path, Json request) {
+  const Result<Json> offer = call_through_fences(path, {{"command", "aims"}});
+  if (failed_with(offer, Code::unsupported)) return call_an_older_daemon(path, request);
+  TRY(offer);
   request["wants_aim"] = true;
   return call_through_fences(path, std::move(request));
 }
@@ -78,6 +89,16 @@ Result<SnapshotPath> parse_snapshot_path(const std::string& text) {
   return path;
 }
 
+Status check_hides_no_snapshot(const std::filesystem::path& new_file) {
+  const Result<SnapshotPath> hidden = parse_snapshot_path(new_file);
+  std::error_code ignored;
+  if (!hidden || !is_regular_file(std::filesystem::path(hidden->image), ignored) ||
+      !find_mount(absolute(new_file, ignored).parent_path()))
+    return ok();
+  return fail(Code::invalid, "{} would pass for a snapshot; choose a name without '@{}'",
+              new_file.string(), hidden->name);
+}
+
 Status create_snapshots(const std::vector<std::filesystem::path>& targets, const std::string& name,
                         std::optional<SnapshotIdentity> identity) {
   Json request{{"command", "snapshot-create"}, {"name", name}};
@@ -86,6 +107,10 @@ Status create_snapshots(const std::vector<std::filesystem::path>& targets, const
   for (const std::filesystem::path& target : targets) {
     ASSIGN(const uint64_t inode, inode_at(target));
     ASSIGN(const MountEntry mount, find_mount(target));
+    std::error_code ignored;
+    if (const std::string hiding = canonical(target, ignored).string() + "@" + name;
+        is_regular_file(target, ignored) && inode_at(hiding))
+      return fail(Code::exists, "the file {} would hide that snapshot; rename it first", hiding);
     if (daemon.empty()) daemon = mount.control_socket();
     if (daemon != mount.control_socket()) {
       return fail(Code::invalid, "{} and {} are under two mounts, and cannot have one instant",
@@ -93,7 +118,7 @@ Status create_snapshots(const std::vector<std::filesystem::path>& targets, const
     }
     request["inodes"].push_back(inode);
   }
-  TRY(call_through_fences(targets.at(0), request));
+  TRY(call_with_an_aim(targets.at(0), request));
   return ok();
 }
 
@@ -134,7 +159,7 @@ Status roll_back_to(const SnapshotPath& snapshot) {
 
 Status resize_image(const std::filesystem::path& image, uint64_t size) {
   ASSIGN(const uint64_t inode, inode_at(image));
-  TRY(call_through_fences(image, {{"command", "resize"}, {"inode", inode}, {"size", size}}));
+  TRY(call_with_an_aim(image, {{"command", "resize"}, {"inode", inode}, {"size", size}}));
   return ok();
 }
 

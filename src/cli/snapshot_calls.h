@@ -22,6 +22,8 @@ Result<Json> call_with_an_aim(const std::filesystem::path& path, Json request);
 
 // IMAGE@NAME, cut at the last @.
 Result<SnapshotPath> parse_snapshot_path(const std::string& text);
+// A real file with the name IMAGE@NAME would be read in place of that snapshot.
+Status check_hides_no_snapshot(const std::filesystem::path& new_file);
 
 // Like file_at(), but it refuses IMAGE@NAME, whose number is no file's.
 Result<uint64_t> image_at(const std::filesystem::path& path);

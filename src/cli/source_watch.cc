@@ -72,11 +72,12 @@ bool is_open_for_writing(int file) {
   return (errno == EAGAIN && is_on_local_filesystem(file)) || has_writer_in_proc(file);
 }
 
+// By its device, since a peer's resize can take the name from an open file's kernel inode.
 bool is_on_atsfs(int file) {
-  struct stat status;
-  const Result<MountEntry> mount = find_mount(fmt::format("/proc/self/fd/{}", file));
-  return mount && fstat(file, &status) == 0 &&
-         mount->device_number == fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
+  struct statx status;
+  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) return false;
+  const std::string device = fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+  return std::ranges::count(mounted_volumes(), device, &MountEntry::device_number) > 0;
 }
 
 std::optional<LocalWriters> find_local_writers(int file) {

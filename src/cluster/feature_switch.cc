@@ -28,6 +28,16 @@ Task<Status> require_of_every_host(HostSession& session, Features wanted) {
                  to_string(wanted), fmt::join(older, ", "));
 }
 
+// Or a mender would finish the upgrade from the copy. `copy` must be older than this look at the
+// original, since another upgrade proposes before it writes the copy.
+Task<Status> take_back(Claim<Superblock>& superblock, Claim<Superblock>& copy, Features wanted) {
+  CO_TRY(co_await superblock.load());
+  Superblock next = copy.record();
+  next.features = next.features - (wanted - superblock->features - superblock->proposed);
+  if (next.features != copy->features) CO_TRY(co_await copy.try_write(next));
+  co_return ok();
+}
+
 // False if somebody else has written to the superblock meanwhile.
 Task<Result<bool>> propose_and_commit(HostSession& session, Claim<Superblock>& superblock,
                                       Features wanted) {
@@ -41,15 +51,17 @@ Task<Result<bool>> propose_and_commit(HostSession& session, Claim<Superblock>& s
     CO_TRY(co_await require_of_every_host(session, wanted));
   }
 
-  // The copy first: a repair from it must never switch off what is in use.
+  // The copy first: a repair from it must never switch off what is in use. It is written even if
+  // it has them, so that take_back() loses to this.
   Claim<Superblock> copy(session, superblock_copy_address);
   CO_TRY(co_await copy.load_and_update([&](Superblock& next_copy) {
-    if (!(wanted - next_copy.features)) return Decision::leave;
     next_copy.features = next_copy.features | wanted;
     return Decision::write;
   }));
   next.features = next.features | std::exchange(next.proposed, {});
-  co_return co_await superblock.try_write(next);
+  CO_ASSIGN(const bool is_on, co_await superblock.try_write(next));
+  if (!is_on) CO_TRY(co_await take_back(superblock, copy, wanted));
+  co_return is_on;
 }
 
 Task<Status> wait_until_all_have_heard(HostSession& session, Registry& registry,

@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "claim/claim.h"
+#include "claim/damage_watch.h"
 #include "claim/fencing.h"
 #include "layout/former_hosts.h"
 
@@ -37,22 +38,60 @@ Pages pages_where(const Bytes& table, auto condition) {
   return pages;
 }
 
-enum class Room { if_blank, if_free, at_any_cost };
+// The record of an unmount only repeats its event, so it gives way to any other.
+bool is_spare(const SlotRecord& record) {
+  return record.state == SlotState::empty || record.state == SlotState::left;
+}
+
+// Whether that host has had a later life of so many heartbeats, or nobody waits for it.
+bool has_returned(const SlotRecord& record, uint64_t beats, const Bytes& table,
+                  std::span<const Peer> peers) {
+  auto is_later = [&](const SlotRecord& life) {
+    return life.name == record.name && life.joined > record.joined &&
+           (life.beats >= beats || life.state == SlotState::left);
+  };
+  return record.is_forgotten || record.name.starts_with(commands_name_prefix) ||
+         std::ranges::any_of(peers, is_later, &Peer::record) ||
+         pages_where(table, [&](auto bytes) { return is_later(slot_in(bytes)); }).any();
+}
+
+// The record of a host that is still away keeps its guests' snapshots, so it gives way last.
+enum class Room { if_blank, if_spare, if_settled, if_returned, if_free, at_any_cost };
 
 // Whether two pages have the record afterwards. `table` may be out of date.
-Task<Result<bool>> store(HostSession& session, const Bytes& table, SlotRecord record, Room room) {
+Task<Result<bool>> store(HostSession& session, const Bytes& table, SlotRecord record, Room room,
+                         std::span<const Peer> peers = {}) {
+  auto gives_way = [&](const SlotRecord& old) {
+    if (room == Room::at_any_cost || is_spare(old)) return true;
+    if (room == Room::if_spare || may_have_left_a_name(old)) return false;
+    if (room != Room::if_settled && room != Room::if_returned) return true;
+    return has_returned(old, room == Room::if_settled ? beats_to_lock_anew : 0, table, peers) ||
+           !guard("absent_hosts_record_gives_way_last");
+  };
   Pages have_it =
       pages_where(table, [&](auto bytes) { return is_same_life(slot_in(bytes), record); });
   Pages bad = pages_where(table, is_unreadable);
   for (uint64_t step = 0; step < former_hosts && have_it.count() < copies; ++step) {
     const uint64_t index = (record.key + step) % former_hosts, page = index / page_sectors;
     if (have_it[page] || bad[page]) continue;
-    if (room == Room::if_blank && slot_in(sector_at(table, index)).state != SlotState::empty)
+    const auto there = sector_at(table, index);
+    if (room == Room::if_blank && !is_all_zeros(there)) continue;
+    if (room == Room::if_spare && (!is_spare(slot_in(there)) || is_garbled_slot(there))) continue;
+    if ((room == Room::if_settled || room == Room::if_returned) && !gives_way(slot_in(there)))
       continue;
+    // Older versions cannot replace what an earlier volume has left, so half is kept for them.
+    if (record.state == SlotState::left && index % 2 == 0) continue;
+    if (slot_in(there).state == SlotState::left &&
+        !is_record_of(there, session.geometry(), former_host_table + index)) {
+      SectorBytes foreign;
+      std::ranges::copy(there, foreign.begin());
+      const SectorBytes blank{};
+      (void)co_await session.compare_and_write(former_host_table + index, foreign, blank,
+                                               Lane::metadata);
+    }
     Claim<SlotRecord> place(session, former_host_table + index);
     Result<bool> written = co_await place.try_write(record, ClaimedSector::Damage::overwrite);
-    if (written == false && (!may_have_left_a_name(place.record()) || room == Room::at_any_cost))
-      written = co_await place.try_write(record);
+    if (written == false && gives_way(place.record())) written = co_await place.try_write(record);
     bad[page] = failed_with(written, Code::io);
     // With Code::damaged, some other record has strayed there.
     if (bad[page] || failed_with(written, Code::damaged)) continue;
@@ -71,29 +110,55 @@ Task<Status> note_loss(HostSession& session, const Bytes& table, Incarnation new
 }
 
 // `next` is the life that will replace the record in its slot.
-Task<Status> remember(HostSession& session, SlotRecord record, Incarnation next) {
+Task<Status> remember(HostSession& session, SlotRecord record, Incarnation next,
+                      std::vector<Peer> peers = {}) {
   Bytes table;
-  for (const Room room : {Room::if_blank, Room::if_free}) {
+  for (const Room room : {Room::if_spare, Room::if_settled, Room::if_returned, Room::if_free}) {
     CO_ASSIGN(table, co_await read_the_table(session));
-    CO_ASSIGN(const bool is_stored, co_await store(session, table, record, room));
+    CO_ASSIGN(const bool is_stored, co_await store(session, table, record, room, peers));
     if (is_stored) co_return ok();
   }
   if (!may_have_left_a_name(record)) co_return ok();
   co_return co_await note_loss(session, table, next);
 }
 
+// Its guests can then be resumed although its event is lost. Nothing waits for a failure here.
+Task<> remember_unmount(HostSession& session, SlotRecord record) {
+  // An older version's record would vouch for sessions that it does not name.
+  if (!records_its_name(record) || !record.known_features.has(Feature::dated_rights)) co_return;
+  if (!session.damage_watch() || record.key == 0 || record.name.starts_with(commands_name_prefix) ||
+      !guard("unmount_is_remembered"))
+    co_return;
+  record.initiator = record.ports = 0;
+  for (const Room room : {Room::if_blank, Room::if_spare}) {
+    const Result<Bytes> table = co_await read_the_table(session);
+    if (!table) co_return;
+    const Result<bool> is_stored = co_await store(session, *table, record, room);
+    if (is_stored != false) co_return;
+  }
+}
+
 // Zeros make a page readable again. Whoever writes them then looks for records with one copy, since
 // another host may have been quicker, and have put one there.
 Task<Status> mend(HostSession& session, Bytes& table) {
   const Pages bad = pages_where(table, is_unreadable);
-  if (bad.count() >= copies) CO_TRY(co_await note_loss(session, table, session.self()));
+  const Pages damaged = bad | pages_where(table, is_garbled_slot);
+  if (damaged.count() >= copies) CO_TRY(co_await note_loss(session, table, session.self()));
+  for (uint64_t index = 0; index < former_hosts; ++index) {
+    if (bad[index / page_sectors] || !is_garbled_slot(sector_at(table, index))) continue;
+    SectorBytes garbage;
+    std::ranges::copy(sector_at(table, index), garbage.begin());
+    const SectorBytes blank{};
+    CO_TRY(co_await session.compare_and_write(former_host_table + index, garbage, blank,
+                                              Lane::metadata));
+  }
   for (uint64_t page = 0; page < bad.size(); ++page) {
     if (!bad[page]) continue;
     const Bytes zeros(page_bytes);
     CO_TRY(co_await session.write(former_host_table + page * page_sectors, zeros, Lane::metadata));
     spdlog::warn("a page of the table of former hosts could not be read, and is written again");
   }
-  if (bad.any()) {
+  if (damaged.any()) {
     CO_ASSIGN(table, co_await read_the_table(session));
   }
   for (uint64_t index = 0; index < former_hosts; ++index) {
@@ -125,8 +190,9 @@ bool awaits_the_table(HostSession& session, std::span<const Peer> peers, const S
 }
 
 // A joiner has ended the sessions of its own name, and of its own machine.
-Task<Status> remember_former_host(HostSession& session, SlotIndex index, SlotRecord slot,
+Task<Status> remember_former_host(HostSession& session, std::vector<Peer> peers, SlotIndex index,
                                   uint64_t machine_id) {
+  SlotRecord slot = peers[index.value].record;
   const bool is_its_own = slot.initiator != 0 ? slot.initiator == session.device().initiator().name
                                               : slot.machine_id == machine_id;
   if (may_have_left_sessions(slot) && !is_its_own) slot.state = SlotState::recovered;
@@ -136,9 +202,12 @@ Task<Status> remember_former_host(HostSession& session, SlotIndex index, SlotRec
                           slot.reason != TakeoverReason::restarted &&
                           index.value < session.geometry().host_slots;
   const bool is_needed = may_have_left_a_name(slot) ? !is_its_own : may_resume;
-  if (!has_the_table(session) || !is_needed) co_return ok();
+  if (!has_the_table(session)) co_return ok();
+  if (slot.state == SlotState::left && index.value < session.geometry().host_slots)
+    co_await remember_unmount(session, slot);
+  if (!is_needed) co_return session.alive();
   if (!guard("reused_slot_is_remembered")) co_return ok();
-  co_return co_await remember(session, slot, {index, slot.number + 1});
+  co_return co_await remember(session, slot, {index, slot.number + 1}, std::move(peers));
 }
 
 Task<Status> remember_loose_sessions(HostSession& session, SlotRecord own) {
@@ -159,6 +228,28 @@ Task<bool> is_a_former_host(HostSession& session, uint64_t key, uint64_t beats) 
     const SlotRecord slot = slot_in(bytes);
     return slot.key == key && slot.beats >= beats && slot.drained;
   }).any();
+}
+
+Task<bool> is_known_to_have_left(HostSession& session, uint64_t key, WallTime farewell) {
+  const Result<Bytes> table =
+      co_await session.read_table(former_host_table, former_hosts, Lane::control);
+  auto shows_it = [&](auto bytes) {
+    const SlotRecord slot = slot_in(bytes);
+    return slot.key == key && slot.state == SlotState::left && slot.beat_at >= farewell;
+  };
+  co_return table.has_value() && pages_where(*table, shows_it).any();
+}
+
+Task<Status> mend_former_hosts(HostSession& session) {
+  if (!has_the_table(session)) co_return ok();
+  CO_ASSIGN(Bytes table, co_await read_the_table(session));
+  if (pages_where(table, is_garbled_slot).none()) co_return ok();
+  // The array may only have stumbled, and zeros over two sound pages would lose records.
+  CO_TRY(co_await session.sleep(session.beat_interval()));
+  CO_ASSIGN(const Bytes again, co_await read_the_table(session));
+  if (again != table || pages_where(table, is_garbled_slot).count() >= copies)
+    co_return fail(Code::damaged, "it reads differently each time, or more than 4 KiB is damaged");
+  co_return co_await mend(session, table);
 }
 
 Task<std::vector<Sector>> find_former_owners(HostSession& session) {

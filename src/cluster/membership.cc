@@ -58,11 +58,21 @@ bool Membership::is_predecessor(const Peer& peer) const {
          !is_elsewhere;
 }
 
+// Only the predecessor's slot shows that the LUN has not gone back, and a peer's copy can restore
+// it. This host waits for that in a slot of its own, since a mender shuts out every key that has
+// none.
+bool Membership::is_last_slot_to_be_mended() const {
+  const Incarnation last = succession_.predecessor();
+  return last && session_.geometry().has_slot(last) && !registry_.peer(last.slot).intact &&
+         session_.damage_watch() && guard("restart_awaits_its_mended_slot");
+}
+
 Task<Status> Membership::join(HostIdentity identity) {
   ATSFS_ASSERT(!session_.self());
   identity_ = std::move(identity);
   CO_TRY(co_await registry_.refresh());
-  CO_TRY(co_await succession_.read_record(identity_));
+  bool has_read_the_record = !is_last_slot_to_be_mended();
+  if (has_read_the_record) CO_TRY(co_await succession_.read_record(identity_));
 
   // In a crowd, each slot that comes free may go to another joiner.
   const uint32_t attempts = spare_join_attempts + session_.geometry().slot_count();
@@ -79,6 +89,10 @@ Task<Status> Membership::join(HostIdentity identity) {
       co_return confirmed;
     }
     takeovers_.start();
+    if (!std::exchange(has_read_the_record, true)) {
+      CO_TRY(co_await outwait_damaged_slots(session_, registry_));
+      CO_TRY(co_await succession_.read_record(identity_));
+    }
     has_had_its_name |= std::ranges::any_of(registry_.peers(), [&](const Peer& peer) {
       return is_predecessor(peer) && peer.is_live() && !peer.record.is_joining;
     });

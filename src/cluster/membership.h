@@ -29,6 +29,7 @@ class Membership {
 
  private:
   bool is_predecessor(const Peer& peer) const;
+  bool is_last_slot_to_be_mended() const;
   Task<Status> take_name();
   bool has_our_initiator_name(const SlotRecord& record) const;
   Task<> clear_former_owners();

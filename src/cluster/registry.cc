@@ -1,6 +1,7 @@
 #include "cluster/registry.h"
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 
 namespace atsfs {
 namespace {
@@ -129,6 +130,19 @@ Task<Status> Registry::refresh() {
 }
 
 Task<Status> Registry::refresh(Incarnation incarnation) {
+  CO_TRY(co_await refresh_once(incarnation));
+  DamageWatch* watch = session_.damage_watch();
+  auto is_unknown = [&] { return !peer(incarnation.slot).intact && !has_ended(incarnation); };
+  if (!watch || incarnation == session_.self() || !is_unknown()) co_return ok();
+  const Duration deadline = watch->deadline();
+  for (bool is_hopeful = guard("rivals_slot_is_mended_first"); is_hopeful && is_unknown();) {
+    is_hopeful = co_await watch->await_news(session_.geometry().slot(incarnation.slot), deadline);
+    CO_TRY(co_await refresh_once(incarnation));
+  }
+  co_return ok();
+}
+
+Task<Status> Registry::refresh_once(Incarnation incarnation) {
   if (has_ended(incarnation)) co_return ok();
   co_return co_await read_slots(incarnation.slot.value, 1);
 }

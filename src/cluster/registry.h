@@ -52,8 +52,10 @@ class Registry {
 
   Task<Status> refresh();
   Task<Status> refresh_all() { return read_slots(0, peers_.size()); }  // also the unused end
-  // Reads its slot again, unless it is known to have ended.
+  // Reads its slot again, unless it is known to have ended. A damaged slot could hide its end, so
+  // this waits while that is being mended.
   Task<Status> refresh(Incarnation incarnation);
+  Task<Status> refresh_once(Incarnation incarnation);  // for a takeover, which a mending waits for
   // After work on a slot. It is read again unless the claim's copy is known to be durable.
   Task<Status> learn_from(const Claim<SlotRecord>& slot);
   // Only of a copy that is durable, as on the control lane: a lower version is never believed

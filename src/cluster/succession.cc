@@ -58,7 +58,7 @@ Succession::Succession(HostSession& session, Registry& registry, LastingMemory* 
 }
 
 Task<Status> Succession::read_record(const HostIdentity& identity) {
-  ATSFS_ASSERT(!session_.self());
+  ATSFS_ASSERT(record_.place == 0);  // only once
   identity_ = identity;
   const std::optional<RestartRecord> found = memory_ ? memory_->record.load() : std::nullopt;
   if (!found || found->place != place_of(session_, identity_) ||
@@ -70,8 +70,10 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
   if (record_.key == 0) co_return ok();
 
   Claim<SlotRecord> slot(session_, session_.geometry().slot(record_.life().slot), Lane::control);
-  const Status loaded = co_await slot.load();
+  Status loaded = co_await slot.load();
   CO_TRY(session_.alive());
+  if (loaded && slot->key == 0 && slot->number != 0 && slot->number <= record_.number)
+    loaded = fail(Code::damaged, "its slot was destroyed, and no host had a copy");
   const bool has_left = record_.farewell != 0 && slot->state == SlotState::left;
   Ending ending = !loaded ? Ending::unknown : has_left ? Ending::farewell : Ending::takeover;
   // A rescue slot is left with no event.
@@ -85,9 +87,19 @@ Task<Status> Succession::read_record(const HostIdentity& identity) {
                             .victim_beats = record_.beats};
     ending = Ending::farewell;
     if (guard("reused_slot_needs_a_farewell")) ending = co_await find_ending(session_, known);
+    // A mender raises the number of a free slot, and keeps the rest.
+    if (slot->key == record_.key && slot->beats >= record_.beats &&
+        guard("mended_slot_is_no_reuse")) {
+      if (has_left && slot->beat_at >= known.time) ending = Ending::farewell;
+      if (ending == Ending::unknown && slot->drained) ending = Ending::takeover;
+    }
     if (ending == Ending::unknown) {
       const bool was_taken_over = co_await is_a_former_host(session_, record_.key, record_.beats);
       if (was_taken_over) ending = Ending::takeover;
+    }
+    if (ending >= Ending::unknown && record_.farewell != 0) {
+      const bool is_known = co_await is_known_to_have_left(session_, record_.key, known.time);
+      if (is_known) ending = Ending::farewell;
     }
     CO_TRY(session_.alive());
     if (!is_reused && ending != Ending::farewell) ending = Ending::takeover;  // its slot is proof
@@ -160,7 +172,8 @@ Task<> Succession::note_clean_exit() {
   const EventRecord farewell{.victim = session_.self(),
                              .recoverer = session_.self(),
                              .time = session_.runtime().wall_time(),
-                             .victim_name = identity_.name};
+                             .victim_name = identity_.name,
+                             .victim_version = identity_.version};
   RestartRecord next = record_;
   next.farewell = farewell.time.time_since_epoch().count();
   store(next);

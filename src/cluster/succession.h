@@ -20,7 +20,11 @@ class Succession {
   // With no `memory` nothing is inherited or left, and every incarnation has a history of its own.
   Succession(HostSession& session, Registry& registry, LastingMemory* memory);
 
-  // Before joining, which may reuse the predecessor's slot.
+  // The life that the record names, if any. It may be one of another volume.
+  Incarnation predecessor() const {
+    return memory_ ? memory_->record.load().value_or(RestartRecord{}).life() : Incarnation{};
+  }
+  // Before joining, which may reuse the predecessor's slot. If that is damaged, after its mending.
   Task<Status> read_record(const HostIdentity& identity);
   // As the recoverer of a drained `victim`, which only this host's own lives have been recovering.
   void inherit(Incarnation victim);

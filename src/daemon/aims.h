@@ -1,8 +1,10 @@
 // A command that may be repeated goes in two steps. With "wants_aim" the daemon changes nothing,
 // and answers with an "aim": what the command's names mean now. Every attempt then brings that.
+// An older daemon would do the work at once. It lacks the command "aims".
 #pragma once
 
 #include "machine/control.h"
+#include "map/snapshots.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {

@@ -7,6 +7,7 @@
 #include "image/image.h"
 #include "image/tickets.h"
 #include "lease/file_records.h"
+#include "lease/lasting_holds.h"
 #include "lease/live_tickets.h"
 
 namespace atsfs {
@@ -51,9 +52,25 @@ Result<Voucher> voucher_in(const Json& request) {
   return Voucher{.kind = Voucher::Kind::ticket, .ticket = *ticket};
 }
 
-Task<Result<Credential>> redeem(std::shared_ptr<Volume> volume, FileId file, Voucher voucher) {
+// The ticket is the holder's, so a stale guest beside that one would pass for it.
+Task<Status> check_names_one_guest(const Voucher& voucher, Image& image) {
+  if (voucher.kind != Voucher::Kind::from_host) co_return ok();
+  CO_ASSIGN(const std::string host,
+            co_await find_host_with(second_guest_byte, image.context(), image.id()));
+  if (host.empty()) co_return ok();
+  co_return fail(Code::busy,
+                 "{} has two guests with this image. End the one that is left over, or give "
+                 "--ticket what 'atsfs ticket IMAGE --process PID' prints there",
+                 host);
+}
+
+Task<Result<Credential>> redeem(std::shared_ptr<Volume> volume, FileId file, Voucher voucher,
+                                bool names_its_own_target) {
   CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(file));
-  const Result<Credential> credential = co_await tickets::redeem(*handle, voucher);
+  Status is_clear;
+  if (!names_its_own_target) is_clear = co_await check_names_one_guest(voucher, handle->image());
+  Result<Credential> credential = is_clear ? Result<Credential>() : fail(is_clear.error());
+  if (credential) credential = co_await tickets::redeem(*handle, voucher);
   (void)co_await handle->close();  // it has changed no content
   co_return credential;
 }
@@ -72,7 +89,12 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
   CO_ASSIGN(const Voucher voucher, voucher_in(request));
   const Result<int32_t> process = field<int32_t>(request, "process");
   if (process) CO_TRY(handles_of(daemon, file, *process));  // before the lease names this host
-  CO_ASSIGN(const Credential credential, co_await redeem(daemon->volume(), file, voucher));
+  std::set<Process> guests;
+  for (const Handle* handle : daemon->guests_handles(file)) guests.insert(handle->token().process);
+  const bool names_its_own_target =
+      process && voucher.host == daemon->host_name() && guests.size() == 2;
+  CO_ASSIGN(const Credential credential,
+            co_await redeem(daemon->volume(), file, voucher, names_its_own_target));
   if (process) {
     CO_ASSIGN(const std::vector<Handle*> handles, handles_of(daemon, file, *process));
     for (Handle* handle : handles) tickets::show(*handle, credential);
@@ -90,21 +112,33 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     const std::shared_ptr<Volume> volume = daemon->volume();
     CO_ASSIGN(path, co_await volume->path_of(file));
   }
-  std::map<Process, Json> by_process;
-  for (const Handle* handle : daemon->guests_handles(file)) {
+  std::map<Process, Json> by_process, written_in;
+  std::set<Process> stopped;
+  for (Handle* handle : daemon->guests_handles(file)) {
     const Token& token = handle->token();
     const Credential& credential = token.guest.credential;
     if (!credential.is_a_guests() || !is_alive(token.process)) continue;
     const bool has_a_ticket = credential.kind == Credential::Kind::ticket;
+    // Its memory fits the file as it is while it has a lease.
+    const bool has_a_lease = token.needs_lease() && handle->image().content();
+    const bool is_stopped = handle->is_suspended() || handle->user().is_superseded();
+    if (is_stopped) stopped.insert(token.process);
+    if (has_a_lease && !is_stopped)
+      written_in[token.process] = handle->image().lease_holder().written_in().value;
     by_process[token.process] = {
         {"process", token.process.id},
         {"birth", token.process.birth},
         {"ticket", has_a_ticket ? Json(to_string(ticket_for_a_save(token))) : Json()},
+        {"needs_no_ticket", credential.kind == Credential::Kind::needless},
         {"has_held", token.guest.has_held},
         {"holds", token.guest.is_holding && !handle->is_suspended()}};
   }
   Json guests = Json::array();
-  for (auto& [process, guest] : by_process) guests.push_back(std::move(guest));
+  for (auto& [process, guest] : by_process) {
+    guest["is_stopped"] = stopped.contains(process);
+    guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
+    guests.push_back(std::move(guest));
+  }
   co_return Json{{"guests", guests},
                  {"path", path},
                  {"vouched_for", daemon->vouchers().has(file)},
@@ -199,10 +233,12 @@ Task<Result<Json>> last_ticket(Daemon* daemon, Json request) {
   const LeaseRecord lease = image.lease_holder().with_ended_holds();
   const bool is_held = handle->is_held_for(Access::exclusive);
   // After a rollback the list has a snapshot's ticket, which is of no hold.
-  const bool has_one = !is_held && is_good(lease.ticket, lease, image.latest_possible_writer());
+  const Tenure written_in = image.latest_possible_writer();
+  const bool has_one = !is_held && is_good(lease.ticket, lease, written_in);
   (void)co_await handle->close();  // it has changed no content
   co_return Json{{"ticket", has_one ? Json(to_string(plain_form(lease.good.front()))) : Json()},
-                 {"is_held", is_held}};
+                 {"is_held", is_held},
+                 {"written_in", written_in.value}};
 }
 
 }  // namespace

@@ -72,6 +72,40 @@ std::optional<std::string> find_unrecorded_host(const NameHistory& history, cons
   return std::nullopt;
 }
 
+// An older version's farewell has no key, but bears the time of its life's own clock.
+bool is_ending_of(const EventRecord& event, const SlotRecord& slot) {
+  if (!event.is_farewell()) return slot.key != 0 && slot.key == event.victim_key;
+  return slot.name == event.victim_name && slot.number == event.victim.number &&
+         slot.joined <= event.time && event.time <= slot.beat_at;
+}
+
+bool is_accounted_for(const NameHistory& history, const EventRecord& event, const NameInUse& use) {
+  // An older version's farewell does not give its version.
+  if (event.is_farewell() && !event.victim_version.empty()) return true;
+  return event.reason == TakeoverReason::restarted || is_a_command(event.victim_name) ||
+         use.own_keys.contains(Key{event.victim_key}) ||
+         std::ranges::any_of(history.slots, std::bind_front(is_ending_of, std::cref(event)));
+}
+
+bool may_hide_an_older_version(const NameHistory& history, uint64_t machine_id,
+                               const NameInUse& use) {
+  for (uint32_t index = 0; index < most_slots; ++index) {
+    const SlotRecord& slot = history.slots[index];
+    const bool has_left_in_silence = slot.state == SlotState::left && !records_its_name(slot) &&
+                                     !slot.known_features.has(Feature::dated_rights);
+    if (has_left_in_silence && slot.machine_id != machine_id && !is_lost(slot) &&
+        !history.seen.has(slot) && !is_a_command(slot.name))
+      return true;
+    for (uint32_t next = slot.number; next > history.seen.latest[index].number + 1; --next) {
+      const EventRecord* const event = find_event(history, index, next - 1);
+      // A rescue slot is left with no event, by a command or by a host that goes on in another
+      // slot.
+      if (event ? !is_accounted_for(history, *event, use) : index < history.host_slots) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool NameHistory::has_no_empty_slot() const {
@@ -92,6 +126,30 @@ std::optional<std::string> find_doubt(const NameHistory& history, const std::str
       "{} before 'atsfs upgrade', and nothing records its initiator name or its portals",
       name->empty() ? "a host whose slot has been reused may have been taken over"
                     : fmt::format("host {} was taken over", *name));
+}
+
+std::optional<std::string> find_doubt_by_name(const NameHistory& history, uint64_t machine_id,
+                                              const NameInUse& use, KeyReach reach) {
+  if (history.forerunners == Forerunners::none || use.has_kept_its_key ||
+      has_kept_the_name(history, machine_id, use) ||
+      (history.seen.saw_older_versions_go && !history.admits_older_versions))
+    return std::nullopt;
+  const bool are_isids_known =
+      history.recorded == always && history.forerunners < Forerunners::with_unknown_isids;
+  if (reach < (are_isids_known ? KeyReach::any : KeyReach::same_port)) return std::nullopt;
+  if (history.forerunners != Forerunners::older_versions)
+    return "a host of an earlier volume on this LUN may have left sessions, and the array's keys "
+           "go "
+           "by name";
+  if (!may_hide_an_older_version(history, machine_id, use)) return std::nullopt;
+  return "an older version may have left sessions that nothing records, and the array's keys go by "
+         "name";
+}
+
+bool may_follow_an_unnoted_volume(const NameHistory& history, uint64_t machine_id,
+                                  const NameInUse& use) {
+  return history.forerunners == Forerunners::older_versions && !history.has_notes &&
+         !use.has_kept_its_key && !has_kept_the_name(history, machine_id, use);
 }
 
 }  // namespace atsfs

@@ -14,11 +14,27 @@
 //
 // (1) Feature::initiator_names. Its slot says so, or the volume was formatted with it, or the
 // joiner has seen it on.
+//
+// A version before Feature::dated_rights says nothing if it unmounts with a path down, and keeps
+// one copy of a former host. A format keeps none. Those sessions share no ISID with the joiner's,
+// so they matter only if the array's keys go by name. Then it is also refused for each of these,
+// unless it has seen that feature on:
+//
+// | Such a life                                                   | If a key admits its name at |
+// |---------------------------------------------------------------|-----------------------------|
+// | unmounted under an older version, with no name in its slot    | the same port               |
+// | has no record, and no event of a restart or a present unmount | any port (2)                |
+// | was of an earlier volume, and may have left a session         | any port (2)                |
+//
+// (2) Or the same port, if that volume has not always had (1).
+//
+// An older version's format does not say whether there was an earlier volume. So where the array
+// keeps one key for a whole name, a machine that has no notes of such a volume is refused too.
 #pragma once
 
 #include "daemon/lives_seen.h"
 #include "device/open.h"
-#include "layout/slot.h"
+#include "layout/former_hosts.h"
 
 namespace atsfs {
 
@@ -29,8 +45,12 @@ struct NameHistory {
   std::vector<SlotRecord> slots;  // `most_slots` by their indexes, and then the former hosts
   std::vector<EventRecord> events;
   LivesSeen seen;           // by the joiner's machine
+  bool has_notes = false;   // that machine, of this volume
   bool is_damaged = false;  // a slot, or both copies of a former host, may be missing from `slots`
   uint64_t volume_id = 0;
+  Duration grace{};
+  Forerunners forerunners = Forerunners::none;
+  bool admits_older_versions = false;
 
   // Only then does an older version take the slot of a fenced host with another host name.
   bool has_no_empty_slot() const;
@@ -39,5 +59,12 @@ struct NameHistory {
 // What stands in the joiner's way, in words for the operator.
 std::optional<std::string> find_doubt(const NameHistory& history, const std::string& host,
                                       uint64_t machine_id, const NameInUse& use);
+
+// The same, for the second table.
+std::optional<std::string> find_doubt_by_name(const NameHistory& history, uint64_t machine_id,
+                                              const NameInUse& use, KeyReach reach);
+
+bool may_follow_an_unnoted_volume(const NameHistory& history, uint64_t machine_id,
+                                  const NameInUse& use);
 
 }  // namespace atsfs

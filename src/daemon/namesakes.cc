@@ -43,6 +43,10 @@ Task<Result<NameHistory>> read_history(Device& device, uint64_t name) {
                                std::span(slots).last(former_hosts * sector_bytes), &bad_pages));
   for (uint64_t index = 0; index < most_slots + former_hosts; ++index)
     history.slots.push_back(slot_in(sector_at(slots, index)));
+  for (uint64_t index = 0; index < former_hosts; ++index) {
+    if (is_garbled_slot(sector_at(slots, most_slots + index)))
+      bad_pages.insert((former_host_table + index).value / page_sectors);
+  }
   history.is_damaged = bad_pages.size() > 1;
   const Result<VolumeDescription> volume = co_await read_description(device, {}, true);
   if (failed_with(volume, Code::invalid)) co_return history;  // the mount says what is wrong
@@ -52,10 +56,15 @@ Task<Result<NameHistory>> read_history(Device& device, uint64_t name) {
   } else if (!has_always_recorded_names(volume->superblock)) {
     history.recorded = NameHistory::Recorded::since_an_upgrade;
   }
+  history.grace = volume->superblock.grace();
+  history.forerunners = forerunners_of(volume->superblock);
+  history.admits_older_versions = !volume->superblock.features.has(Feature::dated_rights);
   const Geometry& geometry = volume->geometry;
   history.host_slots = geometry.host_slots;
   history.volume_id = geometry.volume_id;
-  history.seen = load_lives_seen(name, geometry.volume_id).value_or(LivesSeen());
+  const std::optional<LivesSeen> notes = load_lives_seen(name, geometry.volume_id);
+  history.has_notes = notes.has_value();
+  history.seen = notes.value_or(LivesSeen());
   for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
     history.is_damaged |=
         !is_record_of(sector_at(slots, index.value), geometry, geometry.slot(index));
@@ -95,8 +104,9 @@ std::vector<SlotRecord> with_hosts_from_events(const NameHistory& history) {
 }
 
 // A slot with the joiner's own host name is its last boot's, unless it goes on beating.
-Task<Result<bool>> is_beating(Runtime& runtime, Device& device, uint64_t index, SlotRecord first) {
-  for (Duration watched{}; watched < longest_watch; watched += between_looks) {
+Task<Result<bool>> is_beating(Runtime& runtime, Device& device, uint64_t index, SlotRecord first,
+                              Duration watch) {
+  for (Duration watched{}; watched < watch; watched += between_looks) {
     co_await runtime.sleep(between_looks);
     SectorBytes bytes;
     CO_TRY(co_await read_sectors(device, {any_slot_table + index}, bytes));
@@ -123,7 +133,8 @@ bool may_have_had_name(const SlotRecord& slot, const std::vector<SlotRecord>& al
 
 // So that the operator's word outlasts a mount that fails for another reason.
 void note_as_seen(const NameHistory& history, uint64_t name) {
-  LivesSeen seen{.saw_the_feature = history.recorded != NameHistory::Recorded::never};
+  LivesSeen seen{.saw_the_feature = history.recorded != NameHistory::Recorded::never,
+                 .saw_older_versions_go = !history.admits_older_versions};
   for (uint64_t index = 0; index < most_slots; ++index)
     seen.latest[index] = {history.slots[index].number, history.slots[index].key};
   store_lives_seen(name, history.volume_id, seen);
@@ -131,7 +142,7 @@ void note_as_seen(const NameHistory& history, uint64_t name) {
 
 Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::string& host,
                                                 uint64_t machine_id, Device& device,
-                                                const NameInUse& use) {
+                                                const NameInUse& use, Key observers) {
   std::vector<Namesake> namesakes;
   if (device.info().sectors < superblock_copy_address.value) co_return namesakes;
   NameHistory history;
@@ -144,6 +155,22 @@ Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::str
       break;
     }
     co_await runtime.sleep(5 * between_looks);
+  }
+  if (use.is_reserved && namesakes.empty() && !use.is_vouched_for &&
+      find_doubt_by_name(history, machine_id, use, KeyReach::any)) {
+    CO_ASSIGN(const KeyReach reach, co_await use.find_key_reach());
+    if (const auto doubt = find_doubt_by_name(history, machine_id, use, reach))
+      namesakes.push_back({.doubt = *doubt});
+  }
+  if (use.is_reserved && namesakes.empty() && !use.is_vouched_for &&
+      may_follow_an_unnoted_volume(history, machine_id, use)) {
+    const bool admits_every_portal = co_await use.may_be_the_whole_names(observers);
+    if (admits_every_portal) {
+      namesakes.push_back(
+          {.doubt = "an older version formatted this LUN, on which an earlier volume's hosts may "
+                    "have left sessions, and the array's keys go by name",
+           .is_a_guess = true});
+    }
   }
   const std::vector<SlotRecord> slots = with_hosts_from_events(history);
   for (uint64_t index = 0; index < slots.size(); ++index) {
@@ -158,7 +185,11 @@ Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::str
     bool is_mounted = !was_here && has_name(slot, use) && !slot.is_reusable() &&
                       (!use.is_reserved || use.hosts_keys.contains(Key{slot.key}));
     if (is_mounted && slot.name == host) {
-      CO_ASSIGN(is_mounted, co_await is_beating(runtime, device, index, slot));
+      // A machine that knows its own lives knows a twin, which may be silent for a grace.
+      const bool is_a_twin = !use.own_keys.empty() && !use.own_keys.contains(Key{slot.key}) &&
+                             slot.known_features.has(Feature::dated_rights);
+      const Duration watch = std::max(longest_watch, is_a_twin ? history.grace : Duration());
+      CO_ASSIGN(is_mounted, co_await is_beating(runtime, device, index, slot, watch));
     }
     namesakes.push_back({slot.name, Key{slot.key}, is_mounted, slot.ports, slot.paths});
   }
@@ -172,10 +203,9 @@ Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::str
 Task<Result<std::vector<Namesake>>> find_namesakes(Runtime* runtime, std::string host,
                                                    uint64_t machine_id, Device& observer,
                                                    NameInUse use) {
-  if (use.is_reserved) {
-    CO_TRY(co_await register_if_reserved(observer, make_key(KeyKind::observer, runtime->random())));
-  }
-  auto namesakes = co_await judge_slots(*runtime, host, machine_id, observer, use);
+  const Key key = make_key(KeyKind::observer, runtime->random());
+  if (use.is_reserved) CO_TRY(co_await register_if_reserved(observer, key));
+  auto namesakes = co_await judge_slots(*runtime, host, machine_id, observer, use, key);
   (void)co_await observer.unregister_key();
   co_return namesakes;
 }

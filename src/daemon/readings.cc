@@ -1,6 +1,7 @@
 #include "daemon/readings.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace atsfs {
 
@@ -60,7 +61,8 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity)
       level("map_cache_bytes", counters.map_cache_bytes, "Memory that holds block maps"),
       level("open_images", counters.open_images, "Files that are open on this host"),
       level("volume_bytes", space.total_bytes, "Size of the volume"),
-      level("volume_used_bytes", space.used_bytes, "Space in use on the whole volume"),
+      level("volume_used_bytes", space.is_use_known ? double(space.used_bytes) : NAN,
+            "Space in use on the whole volume"),
       level("workers", rejoiner.device().workers(), "Threads that can take over busy guests"),
       level("worker_sessions", worker_sessions, "Workers that have a session"),
       total("requests_on_workers", activity.totals().requests_on_workers,

@@ -6,6 +6,7 @@
 #include "daemon/key_owners.h"
 #include "daemon/lives_seen.h"
 #include "daemon/namesakes.h"
+#include "device/last_boots_keys.h"
 
 namespace atsfs {
 namespace {
@@ -42,6 +43,8 @@ Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
   ATSFS_ASSERT(!joining_ && (!life_ || life_->ended));
   auto life = std::make_shared<Life>();
   life->opened_with = device_options_;
+  const auto is_proved = std::make_shared<bool>(true);
+  life->opened_with.on_unproved_name = [is_proved] { *is_proved = false; };
   CO_ASSIGN(life->device, co_await open_device(loop_, life->opened_with));
   joining_ = life->device.get();
   if (stopping_) stop_rejoining();
@@ -52,7 +55,7 @@ Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
     co_return fail(volume.error());
   }
   life->volume = std::move(*volume);
-  if (device_options_.role == KeyKind::host) {
+  if (device_options_.role == KeyKind::host && *is_proved) {
     life->watch = std::make_shared<LifeWatch>(loop_);
     life->watch->start(*life->volume, life->device->initiator().name);
   }
@@ -80,8 +83,18 @@ Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
   ATSFS_ASSERT(!life_);
   mount_options_.inherited_files = std::move(inherited_files);
   auto life = co_await begin_life();
+  if (!life && life.error().message.contains("no room for another key") && !stopping_) {
+    const bool has_made_room = co_await remove_a_key_of_the_last_boot(loop_, device_options_);
+    if (has_made_room) life = co_await begin_life();
+  }
   mount_options_.inherited_files.clear();
   mount_options_.last_outline = {};
+  // Its life in a rescue slot leaves no event, and would pass for a fenced host's. Another look
+  // while the operator's word holds notes it as seen.
+  if (failed_with(life, Code::no_space) && device_options_.has_no_old_writes && !stopping_) {
+    const auto device = co_await open_device(loop_, device_options_);
+    if (device) co_await (*device)->close();
+  }
   CO_ASSIGN(life_, std::move(life));
   // The operator vouched for the outage that is over, not for the next.
   mount_options_.restore_reservation = false;

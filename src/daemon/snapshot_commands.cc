@@ -24,11 +24,29 @@ SnapshotCall call_of(Host* host, const Json& request) {
   return call;
 }
 
+// The aim of a create or a resize is a count.
+SnapshotCall counted_call_of(Host* host, const Json& request) {
+  SnapshotCall call = call_of(host, request);
+  if (const auto count = field<uint32_t>(request, "aim")) call.count_before = *count;
+  if (const auto sum = field<uint64_t>(request, "epochs")) call.epochs_before = *sum;
+  return call;
+}
+
 Task<Result<Json>> create(Host* host, Json request) {
   CO_ASSIGN(std::vector<FileId> targets, targets_of(request));
   CO_ASSIGN(const std::string name, field<std::string>(request, "name"));
   const std::shared_ptr<Volume> volume = host->volume();
-  CO_TRY(co_await volume->snapshots().create(std::move(targets), name, call_of(host, request)));
+  if (wants_aim(request) && !volume->features().has(Feature::dated_sizes)) {
+    CO_ASSIGN(const uint64_t sum, co_await volume->snapshots().sum_of_epochs(std::move(targets)));
+    co_return Json{{"aim", 0}, {"epochs", sum}};
+  }
+  if (wants_aim(request)) {
+    CO_ASSIGN(const uint32_t count,
+              co_await volume->snapshots().count_past_requests(std::move(targets)));
+    co_return Json{{"aim", count}};
+  }
+  CO_TRY(co_await volume->snapshots().create(std::move(targets), name,
+                                             counted_call_of(host, request)));
   spdlog::info("took snapshot '{}' of inodes {}", name, request["inodes"].dump());
   co_return Json::object();
 }
@@ -52,7 +70,7 @@ Task<Result<Json>> remove(Host* host, Json request) {
   return change_one(host, std::move(request), &Snapshots::remove, "deleted");
 }
 
-Task<Result<Json>> roll_back(Host* host, Json request) {
+Task<Result<Json>> roll_back_one(Host* host, Json request) {
   return change_one(host, std::move(request), &Snapshots::roll_back, "rolled back to");
 }
 
@@ -84,7 +102,14 @@ Task<Result<Json>> resize(Host* host, Json request) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
   CO_ASSIGN(const uint64_t size, field<uint64_t>(request, "size"));
   const std::shared_ptr<Volume> volume = host->volume();
-  CO_TRY(co_await volume->snapshots().resize(FileId::from_inode_number(inode), size));
+  const FileId file = FileId::from_inode_number(inode);
+  if (wants_aim(request) && !volume->features().has(Feature::dated_sizes))
+    co_return Json{{"aim", 0}, {"epochs", 0}};
+  if (wants_aim(request)) {
+    CO_ASSIGN(const uint32_t count, co_await volume->snapshots().count_shrinks(file));
+    co_return Json{{"aim", count}};
+  }
+  CO_TRY(co_await volume->snapshots().resize(file, size, counted_call_of(host, request)));
   spdlog::info("resized inode {} to {} bytes", inode, size);
   co_return Json::object();
 }
@@ -111,13 +136,16 @@ Task<Result<Json>> flatten_progress(Host* host, Json request) {
                  {"may_have_clones", progress.may_have_clones}};
 }
 
+Task<Result<Json>> offer_aims(Json) { co_return Json{{"aim", true}}; }
+
 }  // namespace
 
 void add_snapshot_commands(Host& host) {
+  host.add_command("aims", offer_aims);
   host.add_command("snapshot-create", std::bind_front(create, &host));
   host.add_command("snapshot-delete", std::bind_front(remove, &host));
   host.add_command("snapshot-delete-many", std::bind_front(remove_many, &host));
-  host.add_command("snapshot-rollback", std::bind_front(roll_back, &host));
+  host.add_command("snapshot-rollback", std::bind_front(roll_back_one, &host));
   host.add_command("flatten", std::bind_front(flatten, &host));
   host.add_command("flatten-progress", std::bind_front(flatten_progress, &host));
   host.add_command("resize", std::bind_front(resize, &host));

@@ -1,11 +1,13 @@
 // The control socket's commands that concern the volume as a whole.
 #include <functional>
 
+#include "daemon/aims.h"
 #include "daemon/backup_commands.h"
 #include "daemon/clone_command.h"
 #include "daemon/daemon.h"
 #include "daemon/guest_commands.h"
 #include "daemon/snapshot_commands.h"
+#include "lease/file_records.h"
 
 namespace atsfs {
 namespace {
@@ -49,7 +51,18 @@ Task<Result<Json>> protect(Daemon* daemon, Json request) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
   CO_ASSIGN(const bool on, field<bool>(request, "on"));
   std::shared_ptr<Volume> volume = daemon->volume();
-  CO_TRY(co_await volume->set_protected(FileId::from_inode_number(inode), on));
+  const FileId file = FileId::from_inode_number(inode);
+  if (is_repeated(request)) {  // nothing tells whether somebody has undone the first attempt
+    CO_ASSIGN(const FileRecords records,
+              co_await read_file(volume->snapshots().context().session, file));
+    if (records.lease.is_protected != on) {
+      co_return fail(
+          Code::io,
+          "the command was cut off, and the file is {}protected now; run it again if need be",
+          on ? "not " : "");
+    }
+  }
+  CO_TRY(co_await volume->set_protected(file, on));
   co_return Json::object();
 }
 

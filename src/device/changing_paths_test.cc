@@ -130,6 +130,37 @@ TEST(LatePath, FindsAPlaceAfterSixteenHaveGone) {
   });
 }
 
+// Whether writes end although paths go while each has some in flight, all but `surviving`.
+bool do_writes_outlast_sixteen_paths(std::optional<uint16_t> surviving) {
+  OneName rig;
+  Device& host = **rig.mount({{1}});
+  for (uint16_t portal = 2; portal <= max_paths; ++portal) rig.plug_in({portal});
+  const san::FaultId stall = rig.array.inject(
+      {.effect = Effect::hold_in_fabric, .scope = {.operations = {Operation::write}}});
+  const auto writes = rig.start(rig.many_writes(host));
+  for (const auto& [portal, path] : rig.at) {
+    if (portal != surviving) path->remove();
+  }
+  rig.world.run_for(4s);
+  rig.array.clear(stall);
+  if (!surviving) rig.plug_in({1, 2});
+  rig.world.run_for(60s);
+  const bool have_ended = *writes && **writes;
+  host.abandon("the test is over");
+  rig.world.run_for(1s);
+  return have_ended;
+}
+
+TEST(LatePath, FindsAPlaceAfterSixteenHaveGoneWithWrites) {
+  expect_guarded("one_of_sixteen_paths_loses_no_change",
+                 [] { return do_writes_outlast_sixteen_paths(std::nullopt); });
+}
+
+TEST(LatePath, AnyOneOfSixteenCarriesOnAlone) {
+  for (uint16_t portal = 1; portal <= max_paths; ++portal)
+    EXPECT_TRUE(do_writes_outlast_sixteen_paths(portal)) << portal;
+}
+
 TEST(LatePath, GetsNoKeyOnceItsHostHasBeenTakenOver) {
   OneName rig;
   Device &peer = rig.join("beta", DeviceRig::key_of(2)), &host = **rig.mount({{1}});

@@ -224,6 +224,8 @@ class Device {
 
   // What is in flight is held to as much as lets the control lane answer within a third of this.
   virtual void set_grace(Duration) {}
+  // When peers will take this host over, unless it beats again. It tries a fresh login before then.
+  virtual void set_end_of_stale_window(Instant) {}
 
   // A path that comes up reads it before it carries anything. If it has gone back, that fences.
   virtual void set_rollback_mark(RollbackMark rollback_mark) = 0;

@@ -18,22 +18,30 @@ class Cluster : public DeviceRig {
     for (auto& device : hosts_) world.run(device->close());
   }
 
-  Result<Device*> mount(const std::string& name, uint16_t count = 4, uint16_t portals = 1) {
+  Result<Device*> open_with_no_key(const std::string& name, uint16_t count, uint16_t portals) {
     Sessions sessions;
     for (uint16_t index = 0; index < count; ++index) {
       const san::Nexus nexus{fmt::format("iqn.2027-01.dev.atsfs:{}:{}", name, index), 1,
                              uint16_t(1 + index % portals)};
-      (index < portals ? sessions.paths : sessions.extra)
-          .push_back(std::make_unique<san::InProcessPath>(world, array, nexus));
+      auto path = std::make_unique<san::InProcessPath>(world, array, nexus);
+      made.push_back(path.get());
+      (index < portals ? sessions.paths : sessions.extra).push_back(std::move(path));
     }
     ASSIGN(auto opened, world.run(open_sessions(world, std::move(sessions))));
-    Device& device = *hosts_.emplace_back(std::move(opened));
+    return hosts_.emplace_back(std::move(opened)).get();
+  }
+
+  Result<Device*> mount(const std::string& name, uint16_t count = 4, uint16_t portals = 1) {
+    ASSIGN(Device* const opened, open_with_no_key(name, count, portals));
+    Device& device = *opened;
     TRY(world.run(device.register_key(key_of(hosts_.size()))));
     TRY(world.run(device.reserve()));
     return &device;
   }
 
   size_t keys() const { return array.reservations().registrations.size(); }
+
+  std::vector<san::InProcessPath*> made;
 
  private:
   std::deque<std::unique_ptr<Device>> hosts_;
@@ -45,6 +53,58 @@ TEST(ExtraSessions, TheyAreOpenOnceTheKeyIsRegistered) {
   EXPECT_EQ(cluster.keys(), 5);
   EXPECT_EQ(host.paths().at(0).sessions, 3);
   EXPECT_EQ(host.paths().at(1).sessions, 2);
+}
+
+// The second login begins after 5 s, and its patience would last until 25.
+TEST(ExtraSessions, TheyBeginAfreshOnceTheirPathHasLoggedInJustBeforeTheStaleWindowEnds) {
+  expect_guarded("fresh_login_ends_older_ones", [] {
+    Cluster cluster;
+    Device& host = **cluster.mount("alpha");
+    host.set_end_of_stale_window(cluster.world.now() + 20s);
+    for (san::InProcessPath* path : cluster.made) path->hang_logins_at(1, true);
+    cluster.array.drop_connections({"alpha"});
+    cluster.world.run_for(10s);
+    for (san::InProcessPath* path : cluster.made) path->hang_logins_at(1, false);
+    cluster.world.run_for(10s);
+    return host.paths().at(0).sessions == 4;
+  });
+}
+
+TEST(Rest, IsNotTakenByAPathWhoseLostWriteNoPreemptionCanEnd) {
+  expect_guarded("awaited_path_takes_no_rest", [] {
+    Cluster cluster;
+    Device& host = **cluster.open_with_no_key("alpha", 2, 2);
+    cluster.made[1]->hang_logins_at(2, true);
+    const san::FaultId stall = cluster.array.inject(
+        {.effect = Effect::hold_in_fabric, .scope = {"alpha", 2, {Operation::write}}});
+    const std::array writes{cluster.start(cluster.fill(host, {{5}, 1}, 1)),
+                            cluster.start(cluster.fill(host, {{6}, 1}, 1))};
+    cluster.array.drop_connections({"alpha", 2});
+    cluster.array.clear(stall);
+    cluster.world.run_for(2s);
+    cluster.made[1]->hang_logins_at(2, false);
+    cluster.world.run_for(6s);
+    const bool have_ended = *writes[0] && *writes[1];
+    cluster.world.run_for(1min);
+    return have_ended;
+  });
+}
+
+TEST(Rest, IsNotTakenByTheOnlyPath) {
+  expect_guarded("awaited_path_takes_no_rest", [] {
+    Cluster cluster;
+    Device &host = **cluster.mount("alpha", 1), &peer = **cluster.mount("beta", 1);
+    // It hears of a reset as it comes up, which passes for a sign that another path works.
+    cluster.hold_next(Operation::read, Effect::hold_in_fabric, "alpha");
+    cluster.array.drop_connections({"alpha"});
+    cluster.world.run_for(2s);
+    cluster.made[0]->hang_logins_at(1, true);
+    EXPECT_TRUE(cluster.world.run(peer.reset()));
+    cluster.world.run_for(3s);
+    cluster.made[0]->hang_logins_at(1, false);
+    cluster.world.run_for(70s);
+    return host.paths().at(0).usable;
+  });
 }
 
 TEST(ExtraSessions, TheyTakeNoPlaceThatAPathNeeds) {

@@ -37,20 +37,28 @@ Result<std::string> read_secret(const std::string& file) {
   return secret;
 }
 
+// Daemons for two LUNs of one target must not end each other's sessions.
+uint64_t session_id_from(uint64_t number, const IscsiLogin& login) {
+  return number + uint64_t(login.lun) * max_paths + login.seat % max_paths +
+         (login.seat / max_paths << 32);
+}
+
+uint64_t number_at_port(const std::string& name, const IscsiLogin& login) {
+  return name_id(name) ^ port_id(login.target, *login.portal_group);
+}
+
 Names names_for(EventLoop& loop, const OpenOptions& options, const Identity& identity,
                 IscsiLogin login, size_t seat) {
   const std::string given = login.initiator;
   login.lock = identity.lock;
   login.seat = seat;
   login.may_write = !options.read_only;
+  login.without_digests = options.without_digests;
   login.initiator = preferred_name(options, identity, login);
   const auto bound = login.lock ? login.lock->bound_session_id(seat) : std::nullopt;
-  const uint64_t number = identity.goes_by_port && login.portal_group
-                              ? name_id(given) ^ port_id(login.target, *login.portal_group)
-                              : identity.number;
-  // Daemons for two LUNs of one target must not end each other's sessions.
-  login.session_id = bound.value_or(number + uint64_t(login.lun) * max_paths + seat % max_paths +
-                                    (seat / max_paths << 32));
+  const uint64_t number =
+      identity.goes_by_port && login.portal_group ? number_at_port(given, login) : identity.number;
+  login.session_id = bound.value_or(session_id_from(number, login));
   if (login.chap_user.empty()) login.chap_user = given.empty() ? login.initiator : given;
   // The lock of NAME:observer gives no right to NAME.
   if (given.empty() || (identity.has_observers_name && login.lock)) return {login};
@@ -94,8 +102,9 @@ Result<std::optional<Names>> rename_for_group(EventLoop* loop, const OpenOptions
         "can arrive",
         login.portal, options.initiator_name, identity.lock->file());
     ASSIGN(seat, identity.lock->deal_another(login, seat));
-  } else if (identity.goes_by_port) {
-    if (identity.lock && identity.lock->bound_session_id(seat)) return std::nullopt;
+  } else if (identity.goes_by_port || identity.names_its_port) {
+    if (!identity.names_its_port && identity.lock && identity.lock->bound_session_id(seat))
+      return std::nullopt;
   } else if (!options.initiator_name.empty() || options.role != KeyKind::host ||
              options.run_directory.empty() || is_first_group(options.run_directory, login, group)) {
     return std::nullopt;
@@ -151,6 +160,11 @@ Result<std::vector<IscsiLogin>> plan_sessions(const OpenOptions& options, size_t
   return logins;
 }
 
+bool has_its_ports_isid(const OpenOptions& options, const IscsiLogin& login) {
+  return login.portal_group &&
+         login.session_id == session_id_from(number_at_port(options.initiator_name, login), login);
+}
+
 std::string preferred_name(const OpenOptions& options, const Identity& identity,
                            const IscsiLogin& login) {
   std::string name = login.initiator;
@@ -164,6 +178,8 @@ std::string preferred_name(const OpenOptions& options, const Identity& identity,
   } else if (identity.has_observers_name) {
     name += ":observer";
   }
+  if (identity.names_its_port && login.portal_group)
+    name += fmt::format(":at-{:08x}", uint32_t(port_id(login.target, *login.portal_group)));
   // On an array that goes by name, a key of the kernel's name would admit the kernel's sessions.
   const bool is_the_kernels = !options.portals.empty() && !identity.has_observers_name;
   return login.seat == 0 && !is_the_kernels ? name : fmt::format("{}:path{}", name, login.seat + 1);
@@ -195,8 +211,8 @@ Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, const I
   return paths;
 }
 
-Task<Status> ask_any_path(EventLoop& loop, const OpenOptions& options, Question question) {
-  constexpr Duration patience = 10s;
+Task<Status> ask_any_path(EventLoop& loop, const OpenOptions& options, Question question,
+                          Duration patience) {
   Identity stranger = identity_of(loop, options);
   stranger.number = loop.random();
   CO_ASSIGN(const Paths paths, make_sessions(loop, options, stranger, 0));

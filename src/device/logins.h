@@ -17,6 +17,7 @@ struct Identity {
   std::shared_ptr<NameLock> lock;
   // `number` serves only the first login, which shows the port. The next has that port's ISID.
   bool goes_by_port = false;
+  bool names_its_port = false;  // likewise from the second login: see observers_names.h
 };
 
 Identity identity_of(EventLoop& loop, const OpenOptions& options);
@@ -26,6 +27,8 @@ using Paths = std::vector<std::unique_ptr<Path>>;
 // One for each path, and more until there are `count`, through the same portals in turn. Each has
 // its CHAP secret, and the initiator name that was given, if any.
 Result<std::vector<IscsiLogin>> plan_sessions(const OpenOptions& options, size_t count);
+
+bool has_its_ports_isid(const OpenOptions& options, const IscsiLogin& login);
 
 // The name that such a login tries first.
 std::string preferred_name(const OpenOptions& options, const Identity& identity,
@@ -40,6 +43,7 @@ Result<Paths> make_sessions(EventLoop& loop, const OpenOptions& options, const I
 // Puts a question on every path at once, until one has answered. It logs in under the names that
 // the array must admit, with ISIDs that are nobody's.
 using Question = std::function<Task<Status>(Path&)>;
-Task<Status> ask_any_path(EventLoop& loop, const OpenOptions& options, Question question);
+Task<Status> ask_any_path(EventLoop& loop, const OpenOptions& options, Question question,
+                          Duration patience = 10s);
 
 }  // namespace atsfs

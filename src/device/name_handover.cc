@@ -1,10 +1,14 @@
 #include "device/name_handover.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
 
 #include "base/hooks.h"
+#include "device/full_status.h"
+#include "device/key_reach.h"
 #include "device/paths/path_keys.h"
 #include "device/scsi/lun_traits.h"
 #include "device/scsi/sessions.h"
@@ -27,6 +31,7 @@ Task<Status> ask_about_name(EventLoop* loop, const OpenOptions* options, Key las
   const Result<std::vector<uint64_t>> keys = co_await read_keys_on(*loop, path);
   if (!failed_with(keys, Code::unsupported)) CO_TRY(keys);
   for (const uint64_t key : keys.value_or(std::vector<uint64_t>())) {
+    found.keys.insert(key);
     if (is_hosts_key(key)) found.hosts_keys.insert(owner_of(key));
   }
   if (keys && !found.hosts_keys.contains(last)) {
@@ -106,16 +111,20 @@ bool is_sum_of_some(uint64_t sum, const std::set<uint64_t>& ports) {
   return std::ranges::count(sums, sum) > 0;
 }
 
+OpenOptions options_to_look(const OpenOptions& host, const NameInUse& use) {
+  return {.url = host.url,
+          .portals = host.portals,
+          .role = use.is_reserved ? KeyKind::observer : KeyKind::host,
+          .initiator_name = host.initiator_name,
+          .chap_secret_file = host.chap_secret_file,
+          .read_only = true,
+          .device = {.shared_registrations = host.device.shared_registrations}};
+}
+
 // Only a session with a key can read a reserved LUN, and an observer's admits no host's writes.
 Task<Result<std::unique_ptr<Device>>> open_to_look(EventLoop& loop, const OpenOptions& host,
                                                    const NameInUse& use) {
-  OpenOptions options{.url = host.url,
-                      .portals = host.portals,
-                      .role = use.is_reserved ? KeyKind::observer : KeyKind::host,
-                      .initiator_name = host.initiator_name,
-                      .chap_secret_file = host.chap_secret_file,
-                      .read_only = true,
-                      .device = {.shared_registrations = host.device.shared_registrations}};
+  OpenOptions options = options_to_look(host, use);
   if (use.is_reserved) {
     Naming naming = Naming::own;
     CO_TRY(co_await ask_any_path(loop, options, std::bind_front(note_naming, &naming)));
@@ -166,27 +175,63 @@ Task<Result<bool>> account_for(EventLoop& loop, const OpenOptions& options, Name
   co_return is_sum_of_some(owner.ports, ports);
 }
 
+// It fails, so that every path is asked.
+Task<Status> note_renumbered_seats(const NameLock* lock, std::vector<IscsiLogin>* seats,
+                                   Path& path) {
+  std::ranges::copy(lock->renumbered(static_cast<IscsiPath&>(path).login_with_its_group()),
+                    std::back_inserter(*seats));
+  co_return fail(Code::not_found, "another portal may have more");
+}
+
+Task<Result<KeyReach>> find_reach_as_an_observer(EventLoop& loop, const OpenOptions& options) {
+  CO_ASSIGN(const NameInUse use, co_await use_of_name(loop, options, Key{}));
+  if (!use.is_reserved) co_return KeyReach::any;
+  CO_ASSIGN(const std::unique_ptr<Device> device, co_await open_to_look(loop, options, use));
+  Result<KeyReach> reach = KeyReach::any;
+  const Status registered =
+      co_await device->register_key(make_key(KeyKind::observer, loop.random()));
+  if (registered) reach = co_await find_key_reach(&loop, options_to_look(options, use), use.keys);
+  (void)co_await device->unregister_key();
+  co_await device->close();
+  co_return reach;
+}
+
+// To refuse a restart would end its guests.
+Task<> keep_the_name(EventLoop& loop, const OpenOptions& options, NameLock& lock, Key last) {
+  if (last.value == lock.standing_key() || options.has_no_old_writes) co_return;
+  const bool may_admit_others = co_await may_be_the_whole_names(&loop, options, last);
+  if (!may_admit_others) co_return;
+  lock.keep_to_bound_seats();
+  lock.note_own_key(last.value);
+  if (options.on_unproved_name) options.on_unproved_name();
+  spdlog::warn(
+      "an older version may have taken the name {} while writes of another machine were on their "
+      "way, so this host uses no further NAME:pathN and could not rejoin. If the array lists no "
+      "session of another machine under that name, restart once with --no-old-writes",
+      options.initiator_name);
+}
+
 }  // namespace
+
+Task<> free_renumbered_seats(EventLoop& loop, const OpenOptions& options, NameLock& lock) {
+  const Result<KeyReach> reach = co_await find_reach_as_an_observer(loop, options);
+  if (reach.value_or(KeyReach::any) == KeyReach::any) co_return;
+  std::vector<IscsiLogin> seats;
+  (void)co_await ask_any_path(loop, options, std::bind_front(note_renumbered_seats, &lock, &seats));
+  for (const IscsiLogin& last : seats) {
+    // Should the old port come back, the next login there must end that session.
+    if (reach == KeyReach::same_isid || has_its_ports_isid(options, last)) lock.unbind(last.seat);
+  }
+}
 
 std::optional<std::set<Key>> keys_under_name(std::span<const uint8_t> full_status,
                                              const std::string& name) {
-  constexpr size_t heading_bytes = 8, descriptor_bytes = 24, name_offset = 4;
-  if (full_status.size() < heading_bytes) return std::nullopt;
-  const uint64_t length = scsi::get_number(full_status, 4, 4);
-  if (length > full_status.size() - heading_bytes) return std::nullopt;
+  const auto registrants = parse_registrants(full_status);
+  if (!registrants) return std::nullopt;
   std::set<Key> keys;
-  for (auto rest = full_status.subspan(heading_bytes, length); !rest.empty();) {
-    if (rest.size() < descriptor_bytes) return std::nullopt;
-    const uint64_t key = scsi::get_number(rest, 0, 8), id_bytes = scsi::get_number(rest, 20, 4);
-    if (id_bytes < name_offset || id_bytes > rest.size() - descriptor_bytes) return std::nullopt;
-    // An iSCSI TransportID is NAME, or NAME,i,0xISID, and then zeros.
-    const auto id = rest.subspan(descriptor_bytes + name_offset, id_bytes - name_offset);
-    const std::string its_name(id.begin(), std::ranges::find_if(id, [](uint8_t byte) {
-                                 return byte == 0 || byte == ',';
-                               }));
-    const bool is_ours = name_id(without_seat(its_name)) == name_id(name);
-    if (is_ours && is_hosts_key(key)) keys.insert(owner_of(key));
-    rest = rest.subspan(descriptor_bytes + id_bytes);
+  for (const Registrant& each : *registrants) {
+    const bool is_ours = name_id(without_seat(each.initiator)) == name_id(name);
+    if (is_ours && is_hosts_key(each.key)) keys.insert(owner_of(each.key));
   }
   return keys;
 }
@@ -212,14 +257,19 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
   // Nobody takes the name from a host that has a key. So a restart need not look at the volume, and
   // nor need a machine that has been refused and tries again.
   if (use.hosts_keys.contains(Key{last.key})) {
-    if (last.other_host.empty()) co_return ok();
-    co_return name_is_taken(options, last.other_host);
+    if (!last.other_host.empty()) co_return name_is_taken(options, last.other_host);
+    co_await keep_the_name(loop, options, lock, Key{last.key});
+    co_return ok();
   }
 
   for (const uint64_t key : lock.own_keys()) use.own_keys.insert(Key{key});
   use.is_vouched_for = options.has_no_old_writes;
   use.has_kept_its_key = use.hosts_keys.contains(Key{lock.standing_key()});
   use.was_used_here = !options.portals.empty() || lock.bound_seats() > 0;
+  use.find_key_reach =
+      std::bind_front(find_key_reach, &loop, options_to_look(options, use), use.keys);
+  use.may_be_the_whole_names =
+      std::bind_front(may_be_the_whole_names, &loop, options_to_look(options, use));
   CO_ASSIGN(const std::unique_ptr<Device> device, co_await open_to_look(loop, options, use));
   Result<std::vector<Namesake>> found = co_await options.find_namesakes(*device, use);
   co_await device->close();
@@ -233,8 +283,9 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
 
   auto is_in_doubt = [](const Namesake& owner) { return !owner.doubt.empty(); };
   const auto doubtful = std::ranges::find_if(owners, is_in_doubt);
-  if (doubtful != owners.end() && !options.has_no_old_writes)
-    co_return cannot_be_shown(options, doubtful->doubt);
+  std::optional<std::string> doubt;
+  if (doubtful != owners.end() && !options.has_no_old_writes) doubt = doubtful->doubt;
+  if (doubt && !doubtful->is_a_guess) co_return cannot_be_shown(options, *doubt);
   std::erase_if(owners, is_in_doubt);
 
   // What can be ended is ended, also where a format has left no record, or the operator is wrong.
@@ -249,6 +300,13 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
                              "not reach, and only a login there ends its sessions",
                              owner.host));
   }
+  if (doubt) co_return cannot_be_shown(options, *doubt);
+  lock.allow_every_seat();
+  // A restart with no proof was cut off before it registered, so the key before it still stands.
+  const auto kept = std::ranges::find_first_of(use.own_keys, use.hosts_keys);
+  if (kept != use.own_keys.end() && last.key != 0 && last.other_host.empty() &&
+      lock.standing_key() == 0)
+    co_await keep_the_name(loop, options, lock, *kept);
   co_return ok();
 }
 

@@ -13,8 +13,11 @@
 // | one whose record has this name    | A login at each of its ports, or this machine's bindings  |
 // |                                   | there if they have its key                                |
 // | one with no record, or a lost one | This machine had the name after it: daemon/name_history.h |
+// | one that no record would show     | That, or the array's keys do not go by name               |
 //
-// No host name and no clock shows anything.
+// No host name and no clock shows anything. Nor does an older version's key. A restart goes on
+// under one all the same, but where a key admits its name at every portal, with no further
+// NAME:pathN.
 //
 // Invariant: until the name is known to be free, no login has an ISID that a host may have, and
 // nothing is registered where that could admit a host's writes or replace its key.
@@ -26,6 +29,10 @@ namespace atsfs {
 
 // Code::exists if a mounted host has the name, and Code::not_ready for any other refusal.
 Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLock& lock);
+
+// A seat whose address now leads to another portal group cannot have its last session ended. It is
+// freed all the same if the array is shown not to admit that session under a key of the new port.
+Task<> free_renumbered_seats(EventLoop& loop, const OpenOptions& options, NameLock& lock);
 
 // Whether a host's key is registered under the name, and may be another machine's. The ISIDs to
 // which this machine's seats are bound would then be that host's. It fails if the array does not

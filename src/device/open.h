@@ -24,13 +24,18 @@ struct Namesake {
   bool is_mounted = false;  // so the name is not free
   uint64_t ports = 0;       // see Initiator; 0 if the volume does not say
   PathBits paths = 0;
-  std::string doubt;  // why its sessions cannot be found, if so: see daemon/name_history.h
+  std::string doubt;        // why its sessions cannot be found, if so: see daemon/name_history.h
+  bool is_a_guess = false;  // nothing shows that it ever was, so any other refusal comes first
 };
+
+// Which other sessions of the same initiator name an array may admit under a session's key.
+enum class KeyReach { same_isid, same_port, any };
 
 // What the array has said of a name, for whoever looks for its Namesakes.
 struct NameInUse {
   uint64_t name = 0;  // its name_id()
   bool is_reserved = false;
+  std::set<uint64_t> keys;   // of every path of every program
   std::set<Key> hosts_keys;  // all of them
   // Those that were registered under it, if the array tells.
   std::optional<std::set<Key>> under_name;
@@ -38,6 +43,8 @@ struct NameInUse {
   bool was_used_here = false;     // by the kernel, or by a program that has left seats bound
   bool has_kept_its_key = false;  // this machine, through a reboot
   bool is_vouched_for = false;
+  std::function<Task<Result<KeyReach>>()> find_key_reach;  // once the observer has its key
+  std::function<Task<bool>(Key)> may_be_the_whole_names;   // of that key: see key_reach.h
 };
 
 struct OpenOptions {
@@ -67,8 +74,11 @@ struct OpenOptions {
   // A daemon's. It reads the volume through an observer's Device, which has no key yet.
   std::function<Task<Result<std::vector<Namesake>>>(Device&, NameInUse)> find_namesakes;
   bool has_no_old_writes = false;  // the operator vouches for each Namesake that is not mounted
+  std::function<void()> on_unproved_name;  // a restart has kept one: see name_handover.h
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;
+  // Records have checksums of their own, so only a program that carries guests' data needs digests.
+  WithoutDigests without_digests = WithoutDigests::go_on;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.
   bool read_only = false;
   // iSCSI sessions in all, through the portals in turn. Each path has one in any case.
@@ -113,6 +123,9 @@ Task<Result<std::string>> ask_identity(EventLoop& loop, OpenOptions options);
 
 // The same iSCSI paths, not yet connected, for tools that send their own commands. They hold no
 // lock, so they must not register on a LUN that has a volume's keys.
-Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options);
+Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options,
+                                                      bool names_their_ports = false);
+// Whether they must, if the tool is to write: see observers_names.h. A LUN with keys is not tested.
+Task<bool> must_name_their_ports(EventLoop& loop, OpenOptions options);
 
 }  // namespace atsfs

@@ -110,6 +110,8 @@ Task<Result<bool>> RecentChanges::watch_swap(Sector sector, const SectorBytes& e
   if (has_won != true) change.entry_.kind = Entry::Kind::no_witness;
   // A claim whose reply was lost is written once more, over itself.
   if (expected == desired) change.entry_.hash = 0;
+  // A page that the array has lost is blank too.
+  if (is_all_zeros(expected) && guard("blank_record_shows_no_rollback")) change.entry_.hash = 0;
   change.entry_.version = *version;
   co_return has_won;
 }

@@ -75,6 +75,9 @@ class ScsiDevice final : public Device {
   }
 
   void set_grace(Duration grace) override { paths_.set_grace(grace); }
+  void set_end_of_stale_window(Instant end) override {
+    paths_.links().set_end_of_stale_window(end);
+  }
   void set_rollback_mark(RollbackMark rollback_mark) override;
   void leave_a_trail(std::span<uint8_t> memory, Key owner) override {
     recent_.leave_a_trail(memory, owner);

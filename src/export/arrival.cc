@@ -5,7 +5,7 @@
 namespace atsfs::vhost {
 
 Credential Arrival::credential_with(RingMark rings) const {
-  if (is_unchecked) return credential;
+  if (is_unchecked && rings.ticket != promised_form(rings.ticket)) return credential;
   // A guest that boots has new rings, but so has a target between two drivers.
   if (rings.state == RingState::unused) {
     Credential shown =

@@ -6,6 +6,11 @@
 
 namespace atsfs::vhost {
 
+// The rings of a guest that stops while its host is fenced get a ticket of this form. Its writes
+// may be lost unless the lease honours that, so no word of the operator's can stand in.
+inline constexpr uint64_t promised_ticket_bits = 0x00ff'ffff'0000'0000;
+constexpr Ticket promised_form(Ticket ticket) { return {ticket.value | promised_ticket_bits}; }
+
 struct Arrival {
   // It comes from a voucher, from the migration's connection, or from QEMU's command line.
   Credential credential = Credential::missing();

@@ -21,7 +21,11 @@ Result<ExportRecord> parse_record(const std::string& text) try {
       .arrival = {parse_credential(json.at("credential")).value_or(Credential::missing()),
                   json.at("unchecked")},
       .refusal = json.at("refusal"),
-      .writes_through = json.at("writes_through")};
+      .writes_through = json.at("writes_through"),
+      .stopped_with = {json.value("stopped_with", uint64_t(0))},
+      .has_settled_rings = json.value("settled", false),
+      .connections = json.value("connections", uint64_t(0)),
+      .last_writing_connection = json.value("last_writing_connection", uint64_t(0))};
   ASSIGN(record.options, parse_options(json));
   const uint16_t connection = record.connection.value;
   if (record.options.is_file && (connection == 0 || connection >= fuse::max_connections)) {
@@ -122,6 +126,10 @@ Status save_record(SavedState& saved, const ExportRecord& record) {
                {"credential", to_string(record.arrival.credential)},
                {"unchecked", record.arrival.is_unchecked},
                {"refusal", record.refusal},
+               {"stopped_with", record.stopped_with.value},
+               {"settled", record.has_settled_rings},
+               {"connections", record.connections},
+               {"last_writing_connection", record.last_writing_connection},
                {"writes_through", record.writes_through}});
   if (const auto& rings = record.arrival.refused_with)
     json["refused_with"] = {rings->state, rings->ticket.value};

@@ -33,9 +33,21 @@ struct ExportRecord {
   DiskState state = DiskState::idle;
   Process guest;  // the present one, or else the last; and the rest is about it
   Arrival arrival;
-  std::optional<Token> token;   // once it has run
-  std::string refusal;          // why its requests fail
-  bool writes_through = false;  // it may believe that the disk has no cache
+  std::optional<Token> token;      // once it has run
+  std::string refusal;             // why its requests fail
+  bool writes_through = false;     // it may believe that the disk has no cache
+  Ticket stopped_with;             // which its rings came with or were last given, and must show
+  bool has_settled_rings = false;  // they surely have that, and have not started since
+  // The numbers of its present connection, and of the last over which it has changed the image.
+  uint64_t connections = 0, last_writing_connection = 0;
+
+  // A guest's first number is random, since its memory may have one from another export. Both
+  // halves begin alike, so every later number tells the first. An older daemon began at 0.
+  void number_connections_from(uint32_t random) {
+    connections = uint64_t(random) << 32 | random;
+    last_writing_connection = 0;
+  }
+  uint64_t first_connection() const { return connections >> 32 << 32 | connections >> 32; }
 
   bool is_connected() const {
     return state != DiskState::idle && state != DiskState::dead_and_idle;

@@ -107,8 +107,7 @@ class ExportService final : public Service {
   // A guest that has arrived already needs no ticket for a disk that is plugged in, or in again.
   Task<bool> is_incoming(Process guest, uid_t user, FileId file) {
     if (host_.link_watch().has_arrived(guest)) co_return false;
-    if (co_await programs_.as_a_guest(guest, guest.id, user) != Program::incoming_guest)
-      co_return false;
+    if (co_await programs_.as_a_guest(guest, guest.id, user) == Program::guest) co_return false;
     const std::shared_ptr<Volume> volume = host_.volume();
     co_return !co_await is_plugged_in(*volume, guest, file);
   }

@@ -98,10 +98,13 @@ void FileExport::connect(FileDescriptor device, bool is_inherited) {
 // The keeper must have let go before the connection's openings are forgotten. Otherwise the next
 // daemon could be asked about one.
 Task<> FileExport::stop() {
+  // A child must fail the reads that are left, or the last close could wait for a reader's page.
+  bool is_gone = false;
+  if (files_.has_stopped()) is_gone = (co_await mount_.remove(host_.loop())).has_value();
   fd_store_.withdraw(device_id());
   co_await fd_store_.catch_up();
   co_await files_.remove(record_.connection);
-  co_await unmount();
+  if (!is_gone) co_await unmount();
 }
 
 Task<> FileExport::unmount() {

@@ -4,7 +4,10 @@
 
 #include "base/hooks.h"
 #include "base/task_group.h"
+#include "image/early_reads.h"
+#include "image/image.h"
 #include "image/tickets.h"
+#include "lease/live_tickets.h"
 
 namespace atsfs::vhost {
 namespace {
@@ -58,6 +61,14 @@ bool is_of_another_history(const ExportRecord& record, const Volume& volume) {
 bool comes_with_unsettled_rings(const ExportRecord& record, RingMark rings) {
   return !record.token && rings.state == RingState::running &&
          guard("target_checks_that_rings_settled");
+}
+
+// A guest that only reads has no ticket. It had no lease before it ran, or after it handed over.
+bool has_missed_a_write(const ExportRecord& record, RingMark rings, Handle& image) {
+  if (!record.options.read_only || rings.state == RingState::unused) return false;
+  const Tenure written_in = image.image().lease_holder().written_in();
+  return record.token ? written_in > record.token->seen
+                      : is_written_since(record.arrival.credential, written_in);
 }
 
 Ticket ticket_in(const Token& token) {
@@ -126,15 +137,18 @@ Task<> ImageDisk::restore() {
 }
 
 Task<> ImageDisk::connect(Process guest, bool is_incoming) {
-  const bool is_new = guest != record_.guest;
+  // All that are hidden from us look alike.
+  const bool is_new = guest != record_.guest || (guest.id == 0 && !record_.is_connected());
   lacks_its_arrival_ = is_new;
   if (is_new) {
     co_await close();
     record_.guest = guest;
     record_.token.reset();
     record_.writes_through = false;
+    record_.stopped_with = {};
     record_.arrival = {is_incoming ? Credential::missing() : Credential::needless()};
     if (!is_read_only()) {
+      record_.number_connections_from(host_.loop().random() % INT32_MAX + 1);
       if (const auto left = host_.vouchers().take(record_.options.file, guest))
         record_.arrival = Arrival::vouched_for_by(*left);
     }
@@ -147,6 +161,7 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
   if (!looked && record_.state == connected) looked = co_await keep_looking(looked.error());
   if (!looked && leaving_) co_return;  // a new guest is that to the next daemon too
   lacks_its_arrival_ = false;
+  if (is_new && is_read_only() && hold_) record_.arrival = {missing_as_of_now(hold_->handle())};
   if (!looked && record_.state == connected) refuse(looked.error());
   save();
   co_await hear_source(is_incoming);
@@ -263,10 +278,19 @@ std::unique_ptr<ImageHold> ImageDisk::restore_hold() {
 
 Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings, bool is_migrating) {
   const bool has_run_here = record_.token.has_value();
+  // These were started only for their errors. revive() is judging them as the guest brought them.
+  if (!has_run_here && rings.state == RingState::running && catching_up_.running() > 0)
+    co_return false;
   if (rings.writes_through && !std::exchange(record_.writes_through, true)) save();
   if (comes_with_unsettled_rings(record_, rings)) {
     refuse({Code::superseded, "this guest left its last export while that was down or failing"});
   }
+  if (are_from_an_earlier_stop(rings)) {
+    const Error outdated{Code::superseded,
+                         "this guest has loaded memory that is older than its disk"};
+    record_.is_interrupted() ? stop_guest(dead, outdated) : refuse(outdated);
+  }
+  if (std::exchange(record_.has_settled_rings, false)) save();
   // A disk that has been plugged in again has new rings.
   const bool has_lost_its_export = !has_run_here && rings.state != RingState::unused &&
                                    !unexported_.files_of(record_.guest).empty();
@@ -306,7 +330,7 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings, bool is_migrati
   if (claim_met_a_fence_ && record_.options.holds) co_return false;
   if (code == Code::fenced) {
     die(status.error());
-  } else if (code == Code::superseded && !has_run_here) {
+  } else if (code == Code::superseded && !has_run_here && !is_read_only()) {
     refuse_for_its_ticket(rings, status.error());
   } else {
     refuse(status.error());
@@ -317,11 +341,19 @@ Task<bool> ImageDisk::try_claim(Duration waited, RingMark rings, bool is_migrati
 Task<Status> ImageDisk::claim(RingMark rings, bool keeps_its_ticket) {
   CO_TRY(co_await open());
   co_await host_.link_watch().note_start(hold_->handle());
-  if (!hold_->handle().token().guest.has_held) show(record_.arrival.credential_with(rings));
+  if (!hold_->handle().token().guest.has_held) {
+    CO_ASSIGN(const Credential credential, co_await credential_with(rings));
+    show(credential);
+  }
   if (keeps_its_ticket) tickets::keep_ticket(hold_->handle());
   CO_TRY(
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
   Status status = record_.token ? ok() : hold_->handle().check_is_named();
+  if (status && has_missed_a_write(record_, rings, hold_->handle()))
+    status = fail(base_has_changed());
+  // Whatever other ticket its rings show before its first stop here is from an earlier one.
+  if (status && !record_.token && !is_read_only())
+    record_.stopped_with = std::max(rings.ticket, Ticket{1});
   if (status) status = co_await begin_tenure();
   if (!status) (void)co_await hold_->release();
   co_return status;
@@ -358,13 +390,15 @@ Task<Status> ImageDisk::learn_note() {
 // A paused guest can be migrated with no further word to us.
 Task<Disk::Stop> ImageDisk::pause() {
   co_await catching_up_.wait_until_fewer_than(1);
-  if (record_.state != serving) co_return std::nullopt;
-  if (has_unflushed_writes()) {
-    Status flushed = co_await sync();
-    if (!flushed) co_return std::nullopt;
-  }
+  Status flushed;
+  if (record_.state == serving && has_unflushed_writes()) flushed = co_await sync();
+  // No write would void a save that had the live form.
+  if (record_.state == serving && flushed &&
+      ticket_in(*record_.token) != plain_form(ticket_in(*record_.token)))
+    co_await tickets::go_on(hold_->handle());
+  if (record_.state != serving || !flushed) co_return co_await promise_a_ticket();
   host_.link_watch().note_pause(hold_->handle());
-  co_return ticket_in(*record_.token);
+  co_return give_to_the_rings(plain_form(ticket_in(*record_.token)));
 }
 
 // If the guest no longer holds the image, the last daemon died in here, and we do the rest.
@@ -374,7 +408,7 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   const bool was_holding = record_.is_holding();
   while (record_.is_holding()) {
     co_await await_resume();
-    if (record_.fails_requests()) co_return std::nullopt;
+    if (record_.fails_requests()) co_return co_await promise_a_ticket();
     const Status settled = co_await settle_writes();
     if (!settled) die(settled.error());
     if (!settled && leaving_) co_return std::nullopt;
@@ -393,7 +427,7 @@ Task<Disk::Stop> ImageDisk::hand_over() {
   }
   last_hand_over_ = host_.loop().now() - started;
   spdlog::info("{}: handed over in {}", name(), format_duration(last_hand_over_));
-  co_return ticket_in(*record_.token);
+  co_return give_to_the_rings(ticket_in(*record_.token));
 }
 
 // QEMU completes a migration whatever we answer, and its target would be refused.
@@ -437,6 +471,7 @@ void ImageDisk::end_tenure() {
   hold_->handle().hand_over();
   record_.token = hold_->handle().token();
   record_.enter(record_.is_dead() ? dead : released);
+  if (record_.state == released) host_.link_watch().note_release(hold_->handle());
   save();
 }
 

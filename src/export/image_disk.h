@@ -38,6 +38,7 @@ class ImageDisk final : public Disk {
 
   // `is_incoming` says that its QEMU waits for the memory of a guest that has run before.
   Task<> connect(Process guest, bool is_incoming);
+  void note_new_connection() { ++record_.connections; }  // before that, unless it is inherited
   Task<> disconnect();
   // Now and then: notices a fence or a new size even while the guest is idle.
   void look_around();
@@ -63,6 +64,8 @@ class ImageDisk final : public Disk {
   Task<bool> try_claim(Duration waited, RingMark rings, bool is_migrating) override;
   Task<Stop> pause() override;
   Task<Stop> hand_over() override;
+  void note_settled_rings() override;
+  uint16_t connection_number() const override { return record_.connections % connection_numbers; }
   GuestDisk& guest_disk() override { return guest_disk_; }
   Handle* handle() override;
   Task<Status> serve(GuestRequest& request) override;
@@ -84,10 +87,15 @@ class ImageDisk final : public Disk {
   std::unique_ptr<ImageHold> restore_hold();
   void follow(Handle& handle);
   void note_token(const Token& token);
+  Task<Result<Credential>> credential_with(RingMark rings);
   void show(Credential credential);
   Task<> revive(RingMark rings);
   Task<> go_on(bool keeps_its_ticket);
   void write_owed_ticket();
+  Task<> flush_and_renew();
+  Stop give_to_the_rings(Ticket ticket);
+  Task<Stop> promise_a_ticket();
+  bool are_from_an_earlier_stop(RingMark rings) const;
   Task<Status> claim(RingMark rings, bool keeps_its_ticket = false);
   Task<Status> begin_tenure();
   Task<Status> learn_note();

@@ -23,6 +23,11 @@ Task<Status> ImageDisk::serve(GuestRequest& request) {
     while (record_.is_dead() && holds_requests()) co_await hold_may_end_.wait();
     if (catching_up_.running() > 0) co_await catching_up_.wait_until_fewer_than(1);
     CO_TRY(admit());
+    // No worker has a shortcut for a new connection's first change.
+    if (is_change && record_.last_writing_connection != record_.connections) {
+      record_.last_writing_connection = record_.connections;
+      save();
+    }
     const uint64_t covered = changes_;
     Status status = co_await request.apply_to(hold_->handle());
     if (request.bytes < asked) status = fail(Code::io, "the image has shrunk under the guest");

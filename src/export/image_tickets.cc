@@ -1,16 +1,25 @@
 // How an ImageDisk shows, renews and keeps its guest's ticket.
 #include <spdlog/spdlog.h>
 
+#include "base/hooks.h"
 #include "export/image_disk.h"
+#include "image/image.h"
+#include "image/snapshot_view.h"
 #include "image/tickets.h"
+#include "lease/snapshot_ticket.h"
 
 namespace atsfs::vhost {
 
 using enum DiskState;
 
 void ImageDisk::follow(Handle& handle) {
+  // An older daemon has not said whether it is paused.
+  const bool is_unknown = record_.stopped_with == Ticket{} && record_.token;
+  handle.user().in_its_rings =
+      is_unknown ? record_.token->guest.credential.ticket : record_.stopped_with;
   handle.keep_token(std::bind_front(&ImageDisk::note_token, this));
   if (!is_read_only()) host_.link_watch().add(handle);
+  if (record_.state == released) host_.link_watch().note_release(handle);
 }
 
 // A claim that is under way is not saved. It has changed nothing, so the old ticket is still good.
@@ -57,6 +66,22 @@ Task<> ImageDisk::hear_source(bool may_wait) {
   }
 }
 
+// A rollback voids the ticket in the rings of memory that was saved with its snapshot.
+Task<Result<Credential>> ImageDisk::credential_with(RingMark rings) {
+  const Ticket given = record_.arrival.credential.ticket;
+  if (given != Ticket{} && rings.ticket != Ticket{} && rings.ticket != given &&
+      rings.ticket != promised_form(rings.ticket)) {
+    CO_ASSIGN(const auto view,
+              co_await SnapshotView::load(hold_->handle().image().context(), record_.options.file));
+    auto is_its_own = [=](const SnapshotRow& row) {
+      return ticket_of(row.identity) == given &&
+             (fits(rings.ticket, row.identity) || !guard("rings_fit_their_snapshot"));
+    };
+    if (std::ranges::any_of(view->table().snapshots, is_its_own)) co_return Credential::of(given);
+  }
+  co_return record_.arrival.credential_with(rings);
+}
+
 void ImageDisk::show(Credential credential) {
   if (is_read_only()) return;
   shown_ = credential;
@@ -77,6 +102,18 @@ Task<> ImageDisk::revive(RingMark rings) {
 Task<> ImageDisk::go_on(bool keeps_its_ticket) {
   if (!hold_ || !hold_->handle().token().has_run) hold_suspended();
   co_await host_.link_watch().note_start(hold_->handle());
+  // A target may have been sent the ticket that its rings were promised, so it must not run on
+  // that.
+  auto is_promised = [this] {
+    return record_.stopped_with != Ticket{} &&
+           record_.stopped_with == hold_->handle().token().guest.drawn;
+  };
+  if (is_promised() && !hold_->handle().is_suspended()) co_await flush_and_renew();
+  if (is_promised()) {
+    Handle& handle = hold_->handle();
+    handle.image().lease_holder().holds().amend(handle.user(),
+                                                [](GuestState& next) { next.drawn = {}; });
+  }
   if (keeps_its_ticket) tickets::keep_ticket(hold_->handle());
   co_await tickets::go_on(hold_->handle());
 }
@@ -84,7 +121,68 @@ Task<> ImageDisk::go_on(bool keeps_its_ticket) {
 // It has gone on while its host was fenced. If the new ticket waited for its next write, a
 // migration that began meanwhile would be given the old one.
 void ImageDisk::write_owed_ticket() {
-  if (record_.token->guest.drawn != Ticket{}) catching_up_.spawn(tickets::go_on(hold_->handle()));
+  if (record_.token->guest.drawn != Ticket{}) catching_up_.spawn(flush_and_renew());
+}
+
+Task<> ImageDisk::flush_and_renew() {
+  if (record_.stopped_with == record_.token->guest.drawn) {
+    const Status flushed = co_await hold_->handle().sync();
+    if (!flushed) co_return die(flushed.error());
+  }
+  co_await tickets::go_on(hold_->handle());
+}
+
+Disk::Stop ImageDisk::give_to_the_rings(Ticket ticket) {
+  if (std::exchange(record_.stopped_with, ticket) != ticket) save();
+  Handle& handle = hold_->handle();
+  handle.user().in_its_rings = ticket;
+  if (record_.state == serving) handle.image().lease_holder().holds().block_changes();
+  return ticket;
+}
+
+// For a guest that stops while its host is fenced. Its rings cannot be marked later, since after a
+// reset they are the guest's free memory. So they get its next ticket, which nobody honours until a
+// resume has flushed its writes and put that in the lease.
+Task<Disk::Stop> ImageDisk::promise_a_ticket() {
+  const bool was_being_resumed = is_being_resumed_;
+  while (is_being_resumed_ && !leaving_) co_await hold_may_end_.wait();
+  if (was_being_resumed && record_.state == serving) co_return co_await pause();
+  if (!may_be_resumed() || leaving_ ||
+      record_.token->guest.credential.kind != Credential::Kind::ticket)
+    co_return std::nullopt;
+  if (!hold_ || !hold_->handle().token().has_run) hold_suspended();
+  Handle& handle = hold_->handle();
+  Holds& holds = handle.image().lease_holder().holds();
+  holds.draw(handle.user());
+  holds.amend(handle.user(), [](GuestState& next) { next.drawn = promised_form(next.drawn); });
+  co_return give_to_the_rings(handle.token().guest.drawn);
+}
+
+void ImageDisk::note_settled_rings() {
+  record_.has_settled_rings = true;
+  save();
+}
+
+// QEMU does not know that this device is a disk, so its `loadvm` puts back only the memory.
+bool ImageDisk::are_from_an_earlier_stop(RingMark rings) const {
+  const Ticket given = record_.stopped_with;
+  if (record_.token && rings.state == RingState::running) {
+    const uint64_t age = (record_.connections - rings.connection) % connection_numbers;
+    const uint64_t oldest = std::max(record_.first_connection(), record_.last_writing_connection);
+    if (age > record_.connections - oldest) return true;
+  }
+  if (!record_.token || given == Ticket{}) return false;
+  if (rings.state == RingState::running) return record_.has_settled_rings;
+  // No daemon may have been there for its last stop.
+  const GuestState& guest = record_.token->guest;
+  const bool has_never_written = record_.connections > 0 && record_.last_writing_connection == 0;
+  const bool has_not_run_since = plain_form(guest.credential.ticket) == plain_form(given) ||
+                                 guest.drawn != Ticket{} || has_never_written;
+  if (rings.ticket == Ticket{} || (rings.ticket == given && has_not_run_since)) return false;
+  if (record_.state != serving || !hold_ || hold_->handle().is_suspended()) return true;
+  Image& image = hold_->handle().image();
+  return !is_good(rings.ticket, image.lease_holder().with_ended_holds(),
+                  image.latest_possible_writer());
 }
 
 Handle* ImageDisk::guests_handle() const {
@@ -98,6 +196,13 @@ void ImageDisk::refuse_for_its_ticket(RingMark rings, const Error& reason) {
   if (record_.fails_requests()) return;
   record_.arrival.refused_with = rings;
   refuse(reason);
+  if (rings.ticket == promised_form(rings.ticket)) {
+    return spdlog::info(
+        "{0}: this guest left a fenced host. Run 'atsfs resume' there, end its source, and then "
+        "run "
+        "'atsfs handoff {0} --here --unchecked --process {1}' here",
+        name(), record_.guest.id);
+  }
   spdlog::info(
       "{0}: if you know that this guest's memory fits the image, run "
       "'atsfs handoff {0} --here --unchecked --process {1}'",

@@ -25,14 +25,16 @@ SocketExport::SocketExport(Host& host, ExportRecord record, const fuse::GuestFil
       disk_(host, std::move(record), unexported, forced_off) {}
 
 Task<Status> SocketExport::start(Origin origin) {
-  if (const Status listening = listen(); !listening) {
-    if (!disk_.record().is_connected()) co_return listening;
-    spdlog::warn("{}: only a guest that is still connected can use it: {}. Export it anew later",
-                 disk_.name(), listening.error().message);
-  }
+  // QEMU 7.2 hangs for good if a daemon dies with its call unanswered. So a guest that must
+  // reconnect finds nobody listening while its image is claimed, which can take any time.
+  const bool was_connected = disk_.record().is_connected();
+  if (!was_connected) CO_TRY(listen());
   if (origin == Origin::earlier_daemon) {
-    const bool was_connected = disk_.record().is_connected();
     co_await disk_.restore();
+    if (const Status listening = was_connected ? listen() : ok(); !listening) {
+      spdlog::warn("{}: only a guest that is still connected can use it: {}. Export it anew later",
+                   disk_.name(), listening.error().message);
+    }
     co_await inherit_session(was_connected);
   } else {
     CO_TRY(co_await disk_.create());
@@ -141,6 +143,7 @@ Task<> SocketExport::admit(Descriptor socket, Process guest) {
   auto kept = KeptConnection::begin(fd_store_, owner_, socket);
   if (!kept) hang_up(std::move(socket));
   fd_store_.withdraw(newcomer);
+  if (kept) disk_.note_new_connection();
   if (kept) co_return visit_.spawn(serve(std::move(socket), std::move(*kept), guest));
   spdlog::error("{}: turned process {} away: {}", disk_.name(), guest.id, kept.error().message);
   co_await loop_.sleep(pause_after_turning_away);
@@ -156,6 +159,10 @@ Task<> SocketExport::serve(Descriptor socket, std::unique_ptr<KeptConnection> ke
     is_incoming = co_await is_incoming_(guest, user, options().file);
   co_await disk_.connect(guest, is_incoming);
   co_await session_->run();
+  while (std::optional<Connection::Remains> remains = session_->take_remains()) {
+    session_.emplace(loop_, disk_, std::move(remains->socket), std::move(remains->kept), &workers_);
+    co_await session_->run();
+  }
   session_.reset();
   if (!disk_.is_leaving()) co_await disk_.disconnect();
   pin_mount_for_guest();
@@ -171,6 +178,7 @@ Task<> SocketExport::watch() {
     disk_.look_around();
     pin_mount_for_guest();
     if (session_) session_->announce_size();
+    if (session_) session_->look_after_proxy();
     if (is_awaiting_guest() && !has_guest()) visit_.spawn(disk_.disconnect());
     // On a tick that all exports share, so that an idle host wakes once for them all.
     Duration into_tick = loop_.now().time_since_epoch() % watch_interval;

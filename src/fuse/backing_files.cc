@@ -4,6 +4,10 @@
 
 #include "base/hooks.h"
 #include "fuse/lock_table.h"
+#include "image/early_reads.h"
+#include "image/image.h"
+#include "image/tickets.h"
+#include "layout/qcow2.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -65,7 +69,152 @@ bool is_an_unlocked_backing_file(const OpenFiles& files, const Opening& opening)
          (token.has_written || !handle.is_held_for(Access::exclusive));
 }
 
+// The last part of the name. Empty unless it is a qcow2 overlay.
+Task<Result<std::string>> read_name_of_base(Handle& image) {
+  constexpr uint64_t place_field = 8, length_field = 16, longest_name = 1023;
+  Bytes bytes(sector_bytes);
+  iovec into = as_iovec(bytes);
+  CO_TRY(co_await image.read(0, {&into, 1}));
+  const uint64_t place = qcow2::number_at(bytes, place_field, 8);
+  const uint64_t length = qcow2::number_at(bytes, length_field, 4);
+  if (!qcow2::Header::parse(bytes) || place == 0 || place >= image.size() || length == 0 ||
+      length > longest_name)
+    co_return std::string();
+  bytes = Bytes(length);
+  into = as_iovec(bytes);
+  CO_TRY(co_await image.read(place, {&into, 1}));
+  const std::string path(bytes.begin(), bytes.end());
+  co_return path.substr(path.rfind('/') + 1);
+}
+
+bool takes_locks(const Opening* opening) {
+  return opening && opening->file.locks->holds_exactly(opening->id(), qemu_reads);
+}
+
+enum class Overlays : uint8_t { without_locks, all };
+
+// An overlay that takes no locks cannot speak for itself.
+// Through handles of its own, since the guest may close its other files meanwhile.
+Task<Result<bool>> is_named_as_a_base(Filesystem& filesystem, Process guest, FileId base,
+                                      Overlays overlays = Overlays::without_locks) {
+  std::set<FileId> others = filesystem.files.files_of(guest);
+  std::erase_if(others, [&](FileId file) {
+    return file == base || (overlays == Overlays::without_locks &&
+                            takes_locks(filesystem.files.find_latest(guest, file)));
+  });
+  if (others.empty()) co_return false;
+  const std::shared_ptr<Volume> volume = filesystem.host.volume();
+  const Result<std::string> path = co_await volume->path_of(base);
+  if (failed_with(path, Code::stale)) co_return false;
+  CO_TRY(path);
+  for (const FileId other : others) {
+    // What cannot be read is of no use to QEMU either, and fails by itself.
+    const Result<std::unique_ptr<Handle>> overlay = co_await volume->open(other);
+    if (!overlay) continue;
+    const Result<std::string> name = co_await read_name_of_base(**overlay);
+    (void)co_await (*overlay)->close();  // it has changed no content
+    if (name == path->substr(path->rfind('/') + 1)) co_return true;
+  }
+  co_return false;
+}
+
+// Its guest has never written it, so a writer is somebody else.
+bool is_only_read(const Opening& opening) {
+  const Token& token = opening.handle->token();
+  return !token.is_open_for_writing && !token.guest.has_held && !opening.handle->is_suspended() &&
+         is_the_only_one_of_its_process(opening);
+}
+
+// A reader lease waits for a close that is on its way, and for the takeover of a silent writer.
+Task<Status> check_has_no_writer(Host& host, FileId base) {
+  constexpr Duration wait_for_a_close = 2s, gap_between_looks = 20ms;
+  const std::shared_ptr<Volume> volume = host.volume();
+  CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(base));
+  Status status = co_await handle->set_access(Access::shared);
+  const Instant deadline = host.loop().now() + wait_for_a_close;
+  while (status && handle->image().users().need_writer()) {
+    if (host.loop().now() >= deadline)
+      status = fail(Code::busy, "a process on this host is writing the file");
+    co_await host.loop().sleep(gap_between_looks);
+  }
+  (void)co_await handle->close();  // it has changed no content
+  if (status) co_return ok();
+  co_return fail(status.error().code, "an overlay cannot start on its backing file: {}",
+                 status.error().message);
+}
+
+// It had no writer as that guest opened it.
+bool may_be_an_arrivals_base(const Opening& opening) {
+  const Credential& shown = opening.handle->token().guest.credential;
+  return shown.is_missing() && shown.tenure != Tenure{} && is_only_read(opening);
+}
+
 }  // namespace
+
+Task<> keep_bases_of_an_arrival(Filesystem& filesystem, Opening& opening) {
+  OpenFiles& files = filesystem.files;
+  Handle& handle = *opening.handle;
+  const Process guest = handle.token().process;
+  if (handle.token().guest.credential.is_missing() && is_only_read(opening)) {
+    const Credential dated = missing_as_of_now(handle);
+    bool is_excepted = dated.tenure == Tenure{};
+    if (!is_excepted) is_excepted = co_await is_rewritable(opening);
+    if (!is_excepted && handle.token().guest.credential.is_missing()) tickets::show(handle, dated);
+  }
+  for (const FileId file : files.files_of(guest)) {
+    Opening* base = files.find_latest(guest, file);
+    if (!base || !may_be_an_arrivals_base(*base) || base->access() != Access::none) continue;
+    const Result<bool> is_named =
+        co_await is_named_as_a_base(filesystem, guest, file, Overlays::all);
+    base = files.find_latest(guest, file);
+    // If that fails, a write is still noticed.
+    if (base && is_named == true) (void)co_await forbid_writers(*base, is_only_read);
+  }
+}
+
+Task<Status> note_guests_lock(Filesystem& filesystem, Opening& opening, ByteRange range) {
+  const Credential shown = opening.handle->token().guest.credential;
+  if (shown.is_missing() && shown.tenure != Tenure{})
+    tickets::show(*opening.handle, judged_at_its_lock(shown));
+  if (range != qemu_writes && may_be_an_arrivals_base(opening) &&
+      opening.is_locked_for_its_guest()) {
+    const Result<bool> is_named = co_await is_named_as_a_base(
+        filesystem, opening.handle->token().process, opening.handle->id(), Overlays::all);
+    if (is_named == true) co_return ok();
+  }
+  co_return co_await unlock_for_guest(opening);
+}
+
+Task<Status> check_named_bases(Filesystem& filesystem, Process guest) {
+  OpenFiles& files = filesystem.files;
+  for (const FileId file : files.files_of(guest)) {
+    Opening* base = files.find_latest(guest, file);
+    if (!base || !is_only_read(*base) || !base->handle->is_held_for(Access::exclusive) ||
+        takes_locks(base))
+      continue;
+    CO_ASSIGN(const bool is_named, co_await is_named_as_a_base(filesystem, guest, file));
+    if (!is_named) continue;
+    CO_TRY(co_await check_has_no_writer(filesystem.host, file));
+    base = files.find_latest(guest, file);
+    if (base) CO_TRY(co_await forbid_writers(*base, is_only_read));
+  }
+  co_return ok();
+}
+
+Task<Status> lock_if_named_as_a_base(Filesystem& filesystem, Opening& base) {
+  const Process guest = base.handle->token().process;
+  const FileId file = base.handle->id();
+  if (!is_only_read(base) || base.access() != Access::none || base.handle->is_being_handed_here() ||
+      takes_locks(&base))
+    co_return ok();
+  // An error of the array's must not keep it from running, so its first change makes up for that.
+  const Result<bool> is_named = co_await is_named_as_a_base(filesystem, guest, file);
+  if (is_named != true) co_return ok();
+  const Status unwritten = co_await check_has_no_writer(filesystem.host, file);
+  if (!unwritten) co_return failed_with(unwritten, Code::busy) ? unwritten : ok();
+  const Status kept = co_await forbid_writers(base, is_only_read);
+  co_return failed_with(kept, Code::superseded) ? kept : ok();
+}
 
 Task<Status> unlock_for_guest(Opening& opening) {
   std::vector<LockOwner> stand_ins;
@@ -82,6 +231,43 @@ Task<Status> lock_for_guest(Opening& opening, bool is_for_writing) {
   if (!may_be_a_backing_file(opening) || !guard("backing_file_is_locked_for_its_guest"))
     co_return ok();
   co_return co_await forbid_writers(opening, [](const Opening&) { return true; });
+}
+
+// As it starts, QEMU also opens its own disk first to read.
+Task<> note_commit(Request request, Opening& opening, bool is_for_writing) {
+  const Token& token = opening.handle->token();
+  if (!runs_a_guest(opening.program()) || token.guest.credential.is_missing()) co_return;
+  bool is_a_base = std::ranges::any_of(opening.of_its_process(),
+                                       [](const Opening* any) { return any->marks.had_readers; });
+  if (!is_a_base && is_for_writing &&
+      std::ranges::any_of(opening.of_its_process(), &Opening::is_locked_for_its_guest)) {
+    const Startup startup = co_await request.filesystem.programs.startup_of(
+        pid_t(request.header.pid), request.header.uid);
+    is_a_base = startup == Startup::over;
+  }
+  if (!is_a_base) co_return;
+  for (Opening* each : opening.of_its_process()) {
+    each->marks.had_readers = true;
+    request.filesystem.files.keep(*each);
+  }
+}
+
+// It may have become the guest's own disk, and then a migration must find it free.
+Task<> lock_after_a_commit(Opening& closing) {
+  auto is_due = [](const Opening& opening) {
+    const Handle& handle = *opening.handle;
+    auto speaks_for_it = [](const Opening* any) {
+      const Token& token = any->handle->token();
+      return token.is_open_for_writing || token.has_run || takes_locks(any) ||
+             any->is_locked_for_its_guest();
+    };
+    return opening.marks.had_readers && !handle.is_suspended() && !handle.is_being_handed_over() &&
+           !handle.token().guest.credential.is_missing() && !handle.token().has_let_go &&
+           std::ranges::none_of(opening.of_its_process(), speaks_for_it);
+  };
+  if (!closing.marks.had_readers) co_return;
+  const std::vector<Opening*> left = closing.of_its_process();
+  if (!left.empty() && is_due(*left.back())) (void)co_await forbid_writers(*left.back(), is_due);
 }
 
 Task<> lock_backing_files(OpenFiles& files, Opening& changing) {

@@ -26,6 +26,11 @@ void BufferPool::Buffer::drop() {
   place_.reset();
 }
 
+void BufferPool::Buffer::forsake() {
+  if (std::exchange(data_, nullptr)) pool_.mapped_bytes_ -= mapped_bytes_;
+  place_.reset();
+}
+
 BufferPool::BufferPool(Runtime& runtime, uint64_t bytes)
     : size_(bytes), room_(runtime, bytes, max_request_bytes) {}
 

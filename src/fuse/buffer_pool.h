@@ -4,7 +4,8 @@
 // Each size has buffers of its own. Otherwise small requests would push out the large buffers whose
 // pages are present, and faults treble the cost of a copy. See journal/floods.md.
 //
-// Invariant: the buffers, idle ones included, take no more than the pool's size.
+// Invariant: the buffers, idle ones included and forsaken ones not, take no more than the pool's
+// size.
 #pragma once
 
 #include <array>
@@ -30,6 +31,8 @@ class BufferPool {
 
     Task<iovec> take() override;
     void drop() override;
+    // Like drop(), for memory that somebody may yet read. It is never used again.
+    void forsake();
     uint8_t* data() const { return data_; }
 
    private:

@@ -9,6 +9,7 @@
 
 #include "fuse/data_request.h"
 #include "fuse/request.h"
+#include "restart/restart_signal.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -93,6 +94,7 @@ bool Connection::recall_greeting() {
 }
 
 bool Connection::may_inherit(const KeptRequests::Kept& request) const {
+  if (request->note.inheritances > 0 && was_last_daemon_told_to_restart()) return true;
   if (++request->note.inheritances <= max_inheritances) return true;
   spdlog::error("{} daemons have died over a request of type {}, so it fails", max_inheritances,
                 request->header.opcode);

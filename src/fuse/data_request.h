@@ -26,8 +26,8 @@ struct DataRequest {
   iovec data() const;  // of a write
 
   // Each request gets one of these, once. `here` is the caller's loop.
-  Task<> answer(Connection& connection, Runtime& here,
-                std::span<const uint8_t> bytes_read = {}) const;
+  Task<> answer(Connection& connection, Runtime& here, BufferPool::Buffer* memory = nullptr,
+                uint64_t bytes_read = 0) const;
   Task<> answer_error(Connection& connection, Runtime& here, Code code) const;
 
   KeptRequests::Buffer& buffer;

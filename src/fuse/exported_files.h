@@ -37,6 +37,7 @@ class ExportedFiles {
   // For the mount's service, once the last daemon's openings have been made anew.
   Task<> start(Filesystem& filesystem, KeptMount& mount);
   Task<> stop();
+  bool has_stopped() const { return removing_ && !filesystem_; }
 
  private:
   struct Served {

@@ -1,5 +1,7 @@
 #include "fuse/fenced_links.h"
 
+#include <spdlog/spdlog.h>
+
 #include "image/image.h"
 
 namespace atsfs::fuse {
@@ -13,6 +15,10 @@ Task<Status> publish_links_after_a_fence(Request request, Opening& opening) {
       guest.links == LinkHashes{})
     co_return ok();
   const std::shared_ptr<Volume> volume = co_await request.volume();
+  if (volume->is_fenced()) {
+    spdlog::warn("process {} has left before this host could rejoin, so its target may be refused",
+                 token.process.id);
+  }
   if (volume->lineage().history != token.lineage.history) co_return ok();
   CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(token.file));
   const Status published =

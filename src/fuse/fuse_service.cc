@@ -87,6 +87,7 @@ class FuseService final : public Service {
   }
 
   Task<> stop() override {
+    filesystem_->answers.begin_unmount();
     co_await exported_.stop();
     co_await mount_.page_expiry().finish(host_.loop());
     co_await filesystem_->size_refresher.stop();
@@ -116,9 +117,20 @@ class FuseService final : public Service {
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
     filesystem_->files.list_stopped_disks(
         disks, std::bind_front(&SizeRefresher::take_back_false_size, &filesystem_->size_refresher));
+    for (StoppedDisk& disk : disks) {
+      disk.lock_again = std::bind_front(&lock_with_snapshots, std::ref(filesystem_->snapshot_holds),
+                                        disk.process, disk.lock_again);
+    }
   }
 
  private:
+  static Task<Status> lock_with_snapshots(SnapshotHolds& holds, Process guest,
+                                          std::function<Task<Status>()> lock_again) {
+    CO_TRY(co_await holds.require_snapshots_of(guest));
+    if (lock_again) CO_TRY(co_await lock_again());
+    co_return ok();
+  }
+
   Task<Result<Json>> check_answers(Json) {
     const std::optional<uint32_t> user = filesystem_->answers.find_stuck_user();
     if (!user) co_return Json::object();

@@ -1,11 +1,13 @@
 #include "fuse/guest_tickets.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/hooks.h"
+#include "fuse/backing_files.h"
 #include "guest/plugged_disks.h"
 #include "image/early_reads.h"
 #include "image/image.h"
@@ -17,7 +19,7 @@ namespace atsfs::fuse {
 namespace {
 
 constexpr Duration patience = 2s, gap_between_attempts = 50ms;
-constexpr Duration gap_between_explanations = 1min;
+constexpr Duration gap_between_explanations = 1min, time_to_hear = 4s;
 
 const GuestState& state_of(const Opening& opening) { return opening.handle->token().guest; }
 
@@ -66,13 +68,21 @@ Task<Status> hold_if_it_loads_state(Request request, Opening& opening) {
   co_return startup == Startup::loads_state ? co_await take_back(request, opening) : ok();
 }
 
+// Only its first open comes before its memory does.
+Task<> hold_once_it_has_arrived(Opening& opening) {
+  if (!opening.marks.is_yet_to_seek && opening.program() != Program::tpm)
+    co_await tickets::note_arrival(*opening.handle);
+}
+
 // A QEMU with no locks takes up a disk that it may write. An error of the array's must not keep it
 // from running, so its next change makes up for that.
 Task<Status> take_up(Request request, Opening& opening) {
   co_await request.filesystem.host.link_watch().note_start(*opening.handle);
   const GuestState& guest = state_of(opening);
-  if (guest.credential.is_missing()) co_return co_await await_ticket(request, opening);
-  if (guest.is_holding) {
+  if (guest.credential.is_missing()) {
+    CO_TRY(co_await await_ticket(request, opening));
+    co_await hold_once_it_has_arrived(opening);
+  } else if (guest.is_holding) {
     if (guard("seek_shows_a_source_running_on")) co_await tickets::go_on(*opening.handle);
   } else if (guest.has_held) {
     const Status taken = co_await take_back(request, opening);
@@ -80,7 +90,8 @@ Task<Status> take_up(Request request, Opening& opening) {
   } else if (!guest.credential.names_a_hold()) {
     (void)co_await tickets::begin_hold(*opening.handle);
   } else {
-    co_return co_await hold_if_it_loads_state(request, opening);
+    CO_TRY(co_await hold_if_it_loads_state(request, opening));
+    co_await hold_once_it_has_arrived(opening);
   }
   co_return ok();
 }
@@ -127,9 +138,29 @@ Task<Status> refuse_if_hopeless(Request request, Opening& opening) {
   co_return fail(Code::superseded, "this QEMU loads a saved guest, and has no ticket");
 }
 
+// Only then does its ticket outlast a takeover of its source. If either host has just mounted, that
+// takes a heartbeat.
+Task<> hear_source(Request request, Handle& handle) {
+  EventLoop& loop = request.filesystem.host.loop();
+  auto is_unheard = [&] {
+    if (handle.is_suspended() || !handle.is_held_for(Access::exclusive)) return false;
+    ImageContext& context = handle.image().context();
+    const Incarnation source = handle.image().lease_holder().basis().writer;
+    context.pulses.look();
+    return source != context.session.self() && !context.pulses.is_heard(source);
+  };
+  // Each daemon would begin the wait anew, so the open could outlast too many of them.
+  if (request.note.inheritances > 0 || !is_unheard()) co_return;
+  for (const Instant deadline = loop.now() + time_to_hear; is_unheard() && loop.now() < deadline;)
+    co_await loop.sleep(gap_between_attempts);
+  (void)co_await tickets::match_links(handle);
+}
+
 // Its source has gone on since, as after a failed attempt. A connection may yet bring a better one.
+// Of a file that waits for a resume nothing may have been read. Its first hold judges the ticket.
 bool is_outdated(const Credential& left, Handle& handle) {
   Image& image = handle.image();
+  if (!image.content()) return false;
   const LeaseRecord lease = image.lease_holder().with_ended_holds();
   return left.kind == Credential::Kind::ticket && !is_of_the_latest_hold(left, lease) &&
          !is_good(left.ticket, lease, image.latest_possible_writer()) &&
@@ -159,6 +190,26 @@ Task<QemuOfATpm> find_qemu_of(Request request, Process tpm) {
   co_return found;
 }
 
+// Both would map the same pages of the kernel's, and nothing tells us whose store a page has.
+Task<Status> refuse_a_second_tpm(Request request, Opening& opening) {
+  auto shares_its_pages = [&](const Opening& other) {
+    return !other.closing && other.program() == Program::tpm && other.node() == opening.node() &&
+           connection_of(other.id().value) == connection_of(opening.id().value) &&
+           other.handle->token().process != opening.handle->token().process;
+  };
+  EventLoop& loop = request.filesystem.host.loop();
+  const Instant deadline = loop.now() + patience;
+  while (std::ranges::any_of(opening.file.openings, shares_its_pages)) {
+    if (loop.now() >= deadline) {
+      co_return fail(Code::busy,
+                     "another swtpm has this state open by the same path; end it, or give each "
+                     "its own 'atsfs export --file'");
+    }
+    co_await loop.sleep(gap_between_attempts);
+  }
+  co_return ok();
+}
+
 Task<Credential> credential_of_a_tpm(Request request, Opening& opening, Process tpm) {
   Host& host = request.filesystem.host;
   const QemuOfATpm qemu = co_await find_qemu_of(request, tpm);
@@ -170,9 +221,41 @@ Task<Credential> credential_of_a_tpm(Request request, Opening& opening, Process 
   co_return qemu == QemuOfATpm::arrives ? Credential::missing() : has_read_nothing;
 }
 
+// Beneath an overlay its old disk would need no ticket, so it could migrate although that changed.
+Status check_may_get_another_file(OpenFiles& files, const Opening& opening) {
+  const Process guest = opening.handle->token().process;
+  for (const FileId file : files.files_of(guest)) {
+    const Opening* const other = files.find_latest(guest, file, &opening);
+    if (!other || !other->handle->is_suspended() || !state_of(*other).has_held) continue;
+    return fail(Code::fenced,
+                "process {} lost a disk when this host was fenced, and gets no other file until "
+                "'atsfs resume' has resumed it",
+                guest.id);
+  }
+  return ok();
+}
+
+// Nothing tells a hidden process from a QEMU with stale memory and no locks, which reads and writes
+// its disk through one descriptor. All such processes count as one, so a word is good for one open.
+Status check_hidden_writer(Request request, const Opening& opening) {
+  const Handle& handle = *opening.handle;
+  const bool is_an_open = request.header.opcode == FUSE_OPEN;
+  if (request.header.pid != 0 || !is_an_open || handle.size() < sector_bytes) return ok();
+  const uint32_t flags = reinterpret_cast<const fuse_open_in*>(request.buffer.body)->flags;
+  if ((flags & O_ACCMODE) != O_RDWR) return ok();
+  LeftVouchers& vouchers = request.filesystem.host.vouchers();
+  const std::optional<Credential> left = vouchers.take(handle.id(), {});
+  vouchers.use_up(handle.id(), {});
+  if (left && left->kind == Credential::Kind::needless) return ok();
+  return fail(Code::busy,
+              "a process outside this daemon's PID namespace may be a stale guest, so it cannot "
+              "open this file to read and write. Run the daemon in the host's namespace, or first "
+              "run 'atsfs handoff IMAGE --here --unchecked'");
+}
+
 }  // namespace
 
-// All processes that are hidden from us count as one, so none of them may take a voucher.
+// A process that is hidden from us is judged by check_hidden_writer().
 Task<Credential> first_credential(Request request, Opening& opening, Process guest,
                                   Program program) {
   if (guest.id == 0) co_return Credential::needless();
@@ -209,13 +292,23 @@ void excuse_backing_file(Host& host, Opening& opening) {
 Task<Status> note_guests_open(Request request, Opening& opening) {
   Handle& handle = *opening.handle;
   const Credential credential = state_of(opening).credential;
+  CO_TRY(check_hidden_writer(request, opening));
   if (!credential.is_a_guests()) co_return ok();
+  if (opening.marks.is_yet_to_seek)
+    CO_TRY(check_may_get_another_file(request.filesystem.files, opening));
+  if (opening.program() == Program::tpm) CO_TRY(co_await refuse_a_second_tpm(request, opening));
+  if (opening.program() == Program::guest && opening.marks.is_yet_to_seek)
+    CO_TRY(co_await check_named_bases(request.filesystem, handle.token().process));
+  if ((opening.program() == Program::incoming_guest || credential.is_missing()) &&
+      opening.marks.is_yet_to_seek)
+    co_await keep_bases_of_an_arrival(request.filesystem, opening);
   if (opening.marks.is_yet_to_seek && credential.is_missing()) {
     opening.marks.had_readers =
         handle.is_held_for(Access::shared) && !handle.is_being_handed_here();
     request.filesystem.files.keep(opening);
     const Status may_wait = co_await refuse_if_hopeless(request, opening);
     if (!may_wait) co_await explain_missing_ticket(request.filesystem, opening);
+    if (may_wait) co_await hear_source(request, handle);
     co_return may_wait;
   }
   // A hold would count as its arrival, and end the search for the tickets of its other disks.
@@ -244,7 +337,8 @@ Task<Status> note_guests_seek(Request request, Opening& opening) {
     co_return ok();
   Handle& handle = *opening.handle;
   if (guard("old_source_is_refused_its_seek")) CO_TRY(co_await handle.check_may_go_on());
-  if (!handle.token().is_open_for_writing) co_return ok();
+  if (!handle.token().is_open_for_writing)
+    co_return co_await lock_if_named_as_a_base(request.filesystem, opening);
   const GuestState& guest = state_of(opening);
   if (guest.is_holding && guest.is_overwritten && guard("overwritten_guest_stays_stopped")) {
     co_return fail(Code::superseded,

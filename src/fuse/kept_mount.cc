@@ -2,8 +2,11 @@
 
 #include <poll.h>
 
+#include <thread>
+
 #include "base/hooks.h"
 #include "layout/slot.h"
+#include "machine/child_call.h"
 #include "restart/saved_state.h"
 
 namespace atsfs::fuse {
@@ -22,9 +25,11 @@ constexpr uint64_t threads_bytes = KeptRequests::of_a_thread.bytes();
 constexpr uint64_t leading_bytes = version_bytes + records_bytes + requests_bytes;
 constexpr uint64_t table_bytes = leading_bytes + max_threads * threads_bytes;
 
-bool has_ended(const FileDescriptor& device) {
+constexpr int milliseconds_for_an_abort = 30000;
+
+bool has_ended(const FileDescriptor& device, int wait_in_milliseconds = 0) {
   pollfd end{device.number(), 0};
-  return poll(&end, 1, 0) > 0;
+  return TEMP_FAILURE_RETRY(poll(&end, 1, wait_in_milliseconds)) > 0;
 }
 
 }  // namespace
@@ -104,8 +109,23 @@ void KeptMount::dismiss_keeper() {
   if (auto keeper = std::exchange(keeper_, std::nullopt)) keeper->dismiss();
 }
 
+// To close the device would not do. A stuck answer keeps it open, and the last close can wait for a
+// reader's page. So can this, and hence the child.
+void KeptMount::abort() {
+  Result<FileDescriptor> control = open_fuse_control(entry_.device_number, "abort");
+  if (!control || has_ended(mount_fds_.device)) return;  // or the number may be another's
+  // Only the thread knows when it has its own copy, so ours stays open. A daemon ends few mounts.
+  std::thread([control = control->release()] {
+    isolate_this_thread(control);
+    call_in_a_child([=] { return write(control, "1", 1) < 0; });
+  }).detach();
+  // Without the device, end() still takes the mount for ours.
+  if (has_ended(mount_fds_.device, milliseconds_for_an_abort)) mount_fds_.device = {};
+}
+
 void KeptMount::let_go() {
   dismiss_keeper();
+  if (is_mounted()) abort();
   // Only a connection that lasts keeps its device number from the next mount on that directory.
   if (has_ended(mount_fds_.device)) entry_ = {};
   mount_fds_.device = {};

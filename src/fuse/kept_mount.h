@@ -52,7 +52,7 @@ class KeptMount {
   Result<int> start_keeper(FdStore& fd_store);
   // From here on the mount dies with this daemon.
   void dismiss_keeper();
-  // Also closes the device, so that an unmount need not wait for any request.
+  // Also ends the connection, so that an unmount need not wait for any request.
   void let_go();
   // Unmounts, unless that has been done.
   void end();
@@ -69,6 +69,7 @@ class KeptMount {
 
   explicit KeptMount(KeeperOptions options) : options_(std::move(options)) {}
   Status use_table(std::unique_ptr<MemoryFile> file);
+  void abort();
 
   KeeperOptions options_;
   MountEntry entry_;

@@ -117,7 +117,12 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   if (lock.range == qemu_writes)
     link_is_seen = co_await host.link_watch().note_stop(*opening.handle);
   co_await show_locks_that_outlast(opening, lock.owner, lock.range);
-  CO_TRY(co_await unlock(opening, lock.owner, lock.range));
+  const Status unlocked = co_await unlock(opening, lock.owner, lock.range);
+  // It has taken effect, and its release is tried again. After an error QEMU keeps its other locks.
+  const bool is_only_late = failed_with(unlocked, Code::io) && is_qemus_byte(lock.range) &&
+                            runs_a_guest(opening.program());
+  if (is_only_late) request.filesystem.failures.report(unlocked.error(), opening.handle->id());
+  if (!is_only_late) CO_TRY(unlocked);
   const bool must_hear =
       opening.handle->takes_turns() || (is_qemus_byte(lock.range) && !is_excused(request, opening));
   if (must_hear && opening.handle->is_suspended()) {
@@ -237,7 +242,7 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
     lock.showing = showing_of(filesystem, opening, lock);
   }
   if (lock.is_qemus() && runs_a_guest(opening.program()))
-    CO_TRY(co_await unlock_for_guest(opening));
+    CO_TRY(co_await note_guests_lock(filesystem, opening, lock.range));
   UserQuota::Charges running(quota);
   running.add(lock.user, wait ? Kind::lock : kind);
   Result<int> answer;

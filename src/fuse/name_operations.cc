@@ -4,7 +4,9 @@
 #include <linux/fs.h>
 #include <unistd.h>
 
+#include "fuse/fenced_tpms.h"
 #include "fuse/request.h"
+#include "layout/caps.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -92,6 +94,7 @@ void forget(fuse_req_t raw, fuse_ino_t inode, uint64_t lookups) {
 
 Task<Status> create(Request request, fuse_ino_t parent, std::string name, mode_t mode,
                     fuse_file_info info) {
+  CO_TRY(refuse_a_fenced_tpm(request));
   const Program program = co_await request.identify_caller(info.flags);
   auto volume = co_await request.volume();
   if (Opening* inherited = request.filesystem.files.find_opening({request.id})) {
@@ -172,6 +175,7 @@ Task<Status> link(Request request, fuse_ino_t node, fuse_ino_t parent, std::stri
 }
 
 Task<Status> unlink(Request request, fuse_ino_t parent, std::string name) {
+  CO_TRY(refuse_a_fenced_tpm(request));
   auto volume = co_await request.volume();
   CO_ASSIGN(const bool is_done, co_await request.is_done(*volume));
   if (is_done) co_await volume->finish_name_change(file_id(parent), name);
@@ -194,8 +198,20 @@ Task<Status> remove_directory(Request request, fuse_ino_t parent, std::string na
   co_return request.reply_done();
 }
 
+Task<Result<Caps>> own_caps_of(Request request, Volume& volume, FileId directory,
+                               std::string name) {
+  const Result<Attributes> file = co_await volume.lookup(directory, name, request.caller());
+  if (failed_with(file, Code::not_found)) co_return Caps{};
+  CO_TRY(file);
+  const Result<std::string> text = co_await volume.get_xattr(file->id, caps_xattr);
+  if (failed_with(text, Code::no_attribute) || failed_with(text, Code::stale)) co_return Caps{};
+  CO_TRY(text);
+  co_return decode_caps(*text);
+}
+
 Task<Status> rename(Request request, fuse_ino_t from_parent, std::string from_name,
                     fuse_ino_t to_parent, std::string to_name, unsigned flags) {
+  CO_TRY(refuse_a_fenced_tpm(request));
   if (flags & ~RENAME_NOREPLACE) co_return request.reply_errno(EINVAL);
   RenameMode mode = flags ? RenameMode::no_replace : RenameMode::replace;
   auto volume = co_await request.volume();
@@ -204,6 +220,11 @@ Task<Status> rename(Request request, fuse_ino_t from_parent, std::string from_na
     co_await volume->finish_name_change(file_id(to_parent), to_name);
     co_await volume->finish_name_change(file_id(from_parent), from_name);
     co_return request.reply_done();
+  }
+  // Or an owner could shed an image's limit, by putting a copy in its place.
+  if (mode == RenameMode::replace && !request.caller().is_trusted()) {
+    CO_ASSIGN(const Caps caps, co_await own_caps_of(request, *volume, file_id(to_parent), to_name));
+    if (caps) co_return request.reply_errno(EPERM);
   }
   CO_TRY(co_await volume->rename(file_id(from_parent), from_name, file_id(to_parent), to_name, mode,
                                  &request.note.commit, request.caller()));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/hooks.h"
+#include "fuse/backing_files.h"
 #include "image/users.h"
 #include "machine/process.h"
 
@@ -255,6 +256,7 @@ Task<Status> OpenFiles::drop(Opening& opening) {
     const std::shared_ptr<FileLocks> locks = opening.cluster_locks();
     (void)co_await locks->settle();  // it is tried again, and nobody is left to tell
   }
+  if (!opening.handle->user().is_stranded) co_await lock_after_a_commit(opening);
   co_await host_.link_watch().remove(*opening.handle);
   Status status = co_await opening.handle->close();
 

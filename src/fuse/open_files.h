@@ -24,6 +24,7 @@
 #include "guest/host.h"
 #include "locks/file_locks.h"
 #include "locks/local_writers.h"
+#include "machine/programs.h"
 #include "restart/kept_records.h"
 
 namespace atsfs::fuse {
@@ -39,7 +40,7 @@ struct Marks {
   bool is_given_up = false;     // no resume is to be waited for
   bool has_truncated = false;   // since its last seek to the end
   bool is_yet_to_seek = false;  // as QEMU does after its first open of a file
-  bool had_readers = false;     // as a target opened it, so it may be a backing file
+  bool had_readers = false;     // as a target opened it, or as its guest began a commit into it
   // Under this host's writer lease, the file had no data beyond the kernel's size, and no other
   // node has added any since. So no append through it can land on another's.
   bool knows_the_end = false;
@@ -70,6 +71,7 @@ struct Opening {
   bool was_empty = false;  // at its first change, so its guest may be formatting an overlay
   std::map<uint32_t, bool> uses_pwrite{};  // by thread: see space_waits.h
   Instant next_explanation{};              // see explain_missing_ticket()
+  std::optional<Mention> mention{};        // see flash_writes.h
   struct {
     uint64_t sure = 0, lags_begun = 0;
   } at_open{};  // its node's, if this daemon has seen that

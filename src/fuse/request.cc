@@ -171,6 +171,7 @@ Task<Status> Request::assign_to_caller(Opening& opening, Program program, int fl
     as_a_guest = co_await by_command_line(*this, caller);
   Status assigned = co_await assign(*this, opening, caller, program, as_a_guest, is_guests_disk);
   if (assigned && is_for_writing) excuse_backing_file(filesystem.host, opening);
+  if (assigned) co_await note_commit(*this, opening, is_for_writing);
   if (assigned) assigned = co_await lock_for_guest(opening, is_for_writing);
   if (assigned && is_guests_disk)
     assigned = co_await filesystem.files.note_backing_files(opening, is_for_writing);

@@ -113,7 +113,15 @@ class SnapshotRequest {
     CO_ASSIGN(const Attributes found, co_await find_attributes());
     CO_TRY(request_.caller().check_access(found.ownership, found.kind, right_to_read));
     const Program program = co_await request_.identify_caller(O_RDONLY);
-    if (runs_a_guest(program)) CO_TRY(co_await hold(request_.id));
+    if (runs_a_guest(program)) {
+      CO_TRY(co_await hold(request_.id));
+      if (!filesystem_.host.volume()->features().has(Feature::clones)) {
+        co_return fail(Code::busy,
+                       "a guest cannot open a snapshot until 'atsfs upgrade', since nothing could "
+                       "keep that from being deleted");
+      }
+      filesystem_.snapshot_holds.note_guest(request_.id, process_of(pid_t(request_.header.pid)));
+    }
     co_return co_await answer_with(fuse_open_out{.fh = request_.id, .open_flags = FOPEN_DIRECT_IO});
   }
 
@@ -130,10 +138,11 @@ class SnapshotRequest {
 
   Task<Status> lock() {
     const auto& wanted = body<fuse_lk_in>();
-    const bool forbids_writers = wanted.lk.type == F_RDLCK &&
-                                 ByteRange{wanted.lk.start, wanted.lk.end} == qemu_forbids_writers;
+    const ByteRange range{wanted.lk.start, wanted.lk.end};
+    const bool is_qemus =
+        wanted.lk.type == F_RDLCK && (range == qemu_reads || range == qemu_forbids_writers);
     // An older daemon gave every opening the handle 0.
-    if (forbids_writers && wanted.fh != 0 && !filesystem_.snapshot_holds.has(wanted.fh))
+    if (is_qemus && wanted.fh != 0 && !filesystem_.snapshot_holds.has(wanted.fh))
       CO_TRY(co_await hold(wanted.fh));
     co_return co_await answer(wanted.lk.type == F_WRLCK ? ENOLCK : 0);
   }
@@ -152,7 +161,8 @@ class SnapshotRequest {
     const iovec into = co_await memory.take();
     CO_ASSIGN(const uint64_t length, co_await reader->snapshot.read(wanted.offset, {&into, 1}));
     if (wanted.fills_cache) filesystem_.page_expiry->announce(request_.inode, wanted.range());
-    co_return co_await answer(0, {memory.data(), length});
+    co_await wanted.answer(request_.connection, core_, &memory, length);
+    co_return ok();
   }
 
   Task<Status> seek() {

@@ -1,5 +1,8 @@
 #include "fuse/snapshot_holds.h"
 
+#include "image/snapshot_reader.h"
+#include "volume/snapshots.h"
+
 namespace atsfs::fuse {
 namespace {
 
@@ -21,6 +24,7 @@ SnapshotHolds::SnapshotHolds(Host& host, KeptRecords& kept) : host_(host), kept_
   for (const auto& [opening, saved] : kept.all<SnapshotHolds::Saved>(Shelf::snapshot_holds)) {
     const Hold& hold = note(opening, saved.snapshot, saved.user);
     if (saved.life) hold.table->lock(lock_on(saved.snapshot, saved.life));
+    if (saved.guest != Process{}) guests_[opening] = saved.guest;
   }
 }
 
@@ -43,6 +47,7 @@ SnapshotHolds::Hold& SnapshotHolds::note(uint64_t opening, SnapshotId snapshot, 
 
 void SnapshotHolds::keep(SnapshotId snapshot, const Hold& hold, uint64_t opening) {
   Saved saved{.snapshot = snapshot, .user = hold.users.at(opening)};
+  if (guests_.contains(opening)) saved.guest = guests_.at(opening);
   if (hold.volume) {
     saved.life = hold.volume->incarnation();
     saved.lineage = hold.volume->lineage();
@@ -56,6 +61,10 @@ Task<Status> SnapshotHolds::add(uint64_t opening, SnapshotId snapshot, uint32_t 
       co_return fail(Code::too_large, "user {} has too many snapshots open; close some", user);
     keep(snapshot, note(opening, snapshot, user), opening);
   }
+  // This host may not have heard of an upgrade yet.
+  if (const std::shared_ptr<Volume> volume = host_.volume();
+      !volume->features().has(Feature::clones))
+    CO_TRY(co_await volume->snapshots().context().session.reread_superblock());
   co_return co_await enter(snapshot);
 }
 
@@ -84,6 +93,7 @@ Task<> SnapshotHolds::drop(uint64_t opening) {
   const auto entry = by_opening_.extract(opening);
   if (!entry) co_return;
   const SnapshotId snapshot = entry.mapped();
+  guests_.erase(opening);
   kept_.erase(Shelf::snapshot_holds, opening);
   const uint32_t user = holds_.at(snapshot).users.extract(opening).mapped();
   if (--counts_[user] == 0) counts_.erase(user);
@@ -91,6 +101,32 @@ Task<> SnapshotHolds::drop(uint64_t opening) {
   const Hold hold = std::move(holds_.extract(snapshot).mapped());
   unlock(*hold.table, snapshot);
   if (hold.locks) (void)co_await hold.locks->settle();  // it is tried again
+}
+
+void SnapshotHolds::note_guest(uint64_t opening, Process guest) {
+  if (!has(opening)) return;
+  guests_[opening] = guest;
+  const SnapshotId snapshot = by_opening_.at(opening);
+  keep(snapshot, holds_.at(snapshot), opening);
+}
+
+Task<Status> SnapshotHolds::require_snapshots_of(Process guest) {
+  std::vector<SnapshotId> needed;
+  for (const auto& [opening, process] : guests_) {
+    if (process == guest) needed.push_back(by_opening_.at(opening));
+  }
+  const std::shared_ptr<Volume> volume = host_.volume();
+  for (const SnapshotId snapshot : needed) {
+    const Status entered = co_await enter(snapshot);  // tend() makes up for any other failure
+    if (failed_with(entered, Code::busy))
+      co_return fail(Code::not_ready, "a snapshot that it reads is being deleted; try again");
+    SnapshotReader reader(volume->snapshots().context(), snapshot);
+    const Result<Attributes> found = co_await reader.attributes();
+    if (failed_with(found, Code::stale) || failed_with(found, Code::not_found))
+      co_return fail(Code::superseded, "a snapshot that this guest reads has been deleted");
+    CO_TRY(found);
+  }
+  co_return ok();
 }
 
 Task<> SnapshotHolds::tend() {

@@ -1,8 +1,9 @@
 // Keeps a snapshot from being deleted while it may be a backing file: from a guest's open, or from
-// anybody's lock against writers, until that description is closed.
+// anybody's lock as QEMU's reader, until that description is closed.
 //
 // A hold is a shared lock of the snapshot's byte in its image's lock record. It passes to the next
-// daemon like any lock. A fence ends it, and tend() enters it again once the host has rejoined.
+// daemon like any lock. It outlasts a fence until tend() has entered it again: see
+// lease/lasting_holds.h.
 #pragma once
 
 #include <map>
@@ -21,6 +22,7 @@ class SnapshotHolds {
     uint32_t user = 0;
     Incarnation life;  // that has it in the record, if any
     Lineage lineage;
+    Process guest;  // that has opened it, if any
   };
 
   SnapshotHolds(Host& host, KeptRecords& kept);
@@ -32,6 +34,9 @@ class SnapshotHolds {
   bool has(uint64_t opening) const { return by_opening_.contains(opening); }
   Task<> drop(uint64_t opening);
   Task<> tend();
+  // For a resume, since a hold can have ended while this host was away.
+  void note_guest(uint64_t opening, Process guest);
+  Task<Status> require_snapshots_of(Process guest);
   // At a fence, and at the end.
   void leave_the_volume();
 
@@ -51,7 +56,8 @@ class SnapshotHolds {
   KeptRecords& kept_;
   std::map<SnapshotId, Hold> holds_;
   std::map<uint64_t, SnapshotId> by_opening_;
-  std::map<uint32_t, size_t> counts_;  // by user
+  std::map<uint64_t, Process> guests_;  // by opening
+  std::map<uint32_t, size_t> counts_;   // by user
 };
 
 }  // namespace atsfs::fuse

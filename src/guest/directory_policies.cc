@@ -4,6 +4,7 @@
 
 #include "base/task_group.h"
 #include "layout/policy.h"
+#include "layout/policy_marks.h"
 
 namespace atsfs {
 namespace {
@@ -28,6 +29,15 @@ Task<Status> read_into(T& value, bool& is_whole, Task<Result<T>> reading) {
   if (found) value = *found;
   is_whole &= found.has_value();
   co_return found || is_unreadable(found) ? ok() : fail(found.error());
+}
+
+// As at a quota, so that a guest pauses or waits, and gets no I/O error.
+Task<Error> unreadable_quota(Volume& volume, FileId directory) {
+  const Result<std::string> path = co_await volume.path_of(directory);
+  co_return Error{Code::no_space,
+                  fmt::format("the quota of {}/ cannot be read, so nothing there may grow; run "
+                              "'atsfs check', and set the quota again",
+                              path.value_or("?"))};
 }
 
 }  // namespace
@@ -62,13 +72,25 @@ void DirectoryPolicies::forget_old() {
   std::erase_if(directories_, [this](const auto& each) { return !is_fresh(each.second.read_at); });
 }
 
+// An older version sets no marks, and a mended lease has lost them.
+Task<> DirectoryPolicies::exchange_marks(Volume& volume, uint8_t seen) {
+  marks_ |= seen;
+  const Result<uint8_t> all = co_await volume.add_policy_marks(marks_);
+  marks_ |= all.value_or(0);
+}
+
 Task<Result<bool>> DirectoryPolicies::has_any(Volume& volume) {
   if (has_any_ || (had_none_at_ && is_fresh(*had_none_at_))) co_return has_any_;
   const Instant asked_at = runtime_.now();
   const Result<std::string> mark =
       co_await xattr_or_nothing(volume, root_directory, policies_xattr);
-  if (is_unreadable(mark)) co_return true;
+  if (is_unreadable(mark)) {
+    co_await exchange_marks(volume, 0);
+    has_any_ |= marks_ != 0;
+    co_return true;
+  }
   CO_TRY(mark);
+  if (!mark->empty()) co_await exchange_marks(volume, mark_of_any_policy);
   has_any_ |= !mark->empty();
   had_none_at_ = asked_at;
   co_return has_any_;
@@ -85,6 +107,9 @@ Task<Result<DirectoryPolicies::Directory>> DirectoryPolicies::read(Volume& volum
   reads.spawn(read_into(found.caps, found.is_whole, read_caps(volume, directory)));
   reads.spawn(read_into(found.quota, found.is_whole, read_quota(volume, directory)));
   CO_TRY(co_await reads.join());
+  const bool is_news = found.quota != 0 && (marks_ & mark_of_the_roots_quota) == 0;
+  if (directory == root_directory && (is_news || !found.is_whole))
+    co_await exchange_marks(volume, is_news ? mark_of_the_roots_quota : 0);
   directories_[directory] = found;
   co_return found;
 }
@@ -102,6 +127,11 @@ Task<Result<Inherited>> DirectoryPolicies::within(Volume& volume, FileId next) {
   for (size_t depth = 0; is_worth_a_walk && depth < max_depth; ++depth) {
     CO_ASSIGN(const Directory directory, co_await read(volume, next));
     inherited.is_whole &= directory.is_whole;
+    // One bad sector must not stop what has never had a quota.
+    const bool may_have_one =
+        next == root_directory ? (marks_ & mark_of_the_roots_quota) != 0 : has_any_;
+    if (!directory.is_whole && may_have_one)
+      inherited.doubt = co_await unreadable_quota(volume, next);
     inherited.caps = with_inherited(inherited.caps, directory.caps);
     if (directory.quota != 0) inherited.quotas.push_back({next, directory.quota});
     if (next == root_directory) break;

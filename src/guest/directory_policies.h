@@ -17,7 +17,8 @@ struct Quota {
 struct Inherited {
   Caps caps;  // each from the nearest directory that has one
   std::vector<Quota> quotas;
-  bool is_whole = true;  // or else a damaged directory may have more
+  bool is_whole = true;        // or else a damaged directory may have more
+  std::optional<Error> doubt;  // if that directory may be a tenant's: why nothing may grow
 };
 
 // What a file or a directory has of its own. 0 is none.
@@ -46,10 +47,12 @@ class DirectoryPolicies {
 
   bool is_fresh(Instant read_at) const;
   Task<Result<bool>> has_any(Volume& volume);
+  Task<> exchange_marks(Volume& volume, uint8_t seen);
   Task<Result<Directory>> read(Volume& volume, FileId directory);
 
   Runtime& runtime_;
   bool has_any_ = false;
+  uint8_t marks_ = 0;  // of layout/policy_marks.h
   std::optional<Instant> had_none_at_;
   std::map<FileId, Directory> directories_;
 };

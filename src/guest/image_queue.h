@@ -47,9 +47,9 @@ class ImageQueue {
     void wake() { room_.notify_all(), woken_.notify_all(); }
     Signal& woken() { return woken_; }
 
-    // Its thread has other busy images, which fill the gaps between large batches. One guest is no
-    // crowd, however deep. See journal/crowds.md.
-    bool is_in_a_crowd() const;
+    // Once one may start: how many may, if all but the last weigh no more than this.
+    static constexpr uint64_t small_request_bytes = 4 * KiB;
+    uint32_t room_for_small_requests() const;
 
     auto take_turn() { return turn_.acquire(); }  // the rings get theirs in order
     bool is_turn_over() const;

@@ -9,28 +9,29 @@ namespace {
 
 using Lane = ImageQueue::Lane;
 
-// For a guest with so many small requests running, beside another on its thread.
-Task<bool> is_a_crowd(Runtime& runtime, int depth, int others_depth) {
+// How many small requests start before the lane is full.
+Task<size_t> fill(Runtime& runtime, uint64_t others_memory, bool in_batches) {
   Limiter limiter;
-  uint64_t memory = 0;
-  Lane own(runtime, limiter, memory), other(runtime, limiter, memory);
-  std::vector<std::pair<Lane*, Lane::Running>> running;
-  for (int request = 0; request < depth + others_depth; ++request) {
-    Lane& lane = request < depth ? own : other;
+  Lane lane(runtime, limiter, others_memory);
+  std::vector<Lane::Running> running;
+  while (lane.may_start({})) {
     const auto turn = co_await lane.take_turn();
-    running.emplace_back(&lane, lane.note_start(4 * KiB, 4 * KiB));
+    for (uint32_t left = in_batches ? lane.room_for_small_requests() : 1; left > 0; --left) {
+      EXPECT_FALSE(lane.is_turn_over());
+      running.push_back(lane.note_start(4 * KiB, 4 * KiB));
+    }
+    if (lane.is_turn_over()) co_await lane.renew_turn();
   }
-  const bool found = own.is_in_a_crowd();
-  for (auto [lane, request] : running) lane->note_end(request);
-  co_return found;
+  for (const Lane::Running request : running) lane.note_end(request);
+  co_return running.size();
 }
 
-TEST(Lane, ACrowdNeedsAnotherBusyGuest) {
+TEST(Lane, BatchesTakeNoMoreThanSingleRequestsWould) {
   VirtualTime world;
-  EXPECT_TRUE(world.run(is_a_crowd(world, 32, 32)));
-  EXPECT_FALSE(world.run(is_a_crowd(world, 16, 16)));
-  EXPECT_FALSE(world.run(is_a_crowd(world, 128, 0)));
-  EXPECT_FALSE(world.run(is_a_crowd(world, 128, 4)));
+  for (const uint64_t others_memory : {0 * MiB, 16 * MiB}) {
+    EXPECT_EQ(world.run(fill(world, others_memory, true)),
+              world.run(fill(world, others_memory, false)));
+  }
 }
 
 }  // namespace

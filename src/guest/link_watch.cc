@@ -7,7 +7,9 @@
 
 #include "base/hooks.h"
 #include "guest/host.h"
+#include "guest/plugged_disks.h"
 #include "image/tickets.h"
+#include "lease/lasting_holds.h"
 
 namespace atsfs {
 namespace {
@@ -16,7 +18,7 @@ constexpr Duration round_interval = 50ms, poll_interval = 10ms, match_interval =
 constexpr Duration time_to_be_seen = 3 * poll_interval;
 // For a process that has made no connection for long, such as a target that was left over.
 constexpr Duration quiet_time = 10min, quiet_poll_interval = 100ms;
-constexpr Duration burial_interval = 2s;
+constexpr Duration burial_interval = 2s, marking_interval = 500ms;
 
 // A file with a reader lease is a backing file or a CD, for which no ticket will come.
 bool lacks_a_ticket(const Handle* handle) {
@@ -183,6 +185,11 @@ void LinkWatch::note_pause(Handle& handle) {
   changed_.notify_all();
 }
 
+void LinkWatch::note_release(Handle& handle) {
+  if (const std::shared_ptr<Guest> guest = guest_of(handle))
+    guest->disks.at(&handle).is_released = true;
+}
+
 // One name will do for all its disks. A migration within this host needs none.
 bool LinkWatch::may_be_leaving(const Guest& guest) const {
   return std::ranges::any_of(guest.disks, [&](const auto& disk) {
@@ -240,8 +247,53 @@ Task<> LinkWatch::follow(std::shared_ptr<Guest> guest) {
   (void)co_await exchanges.join();
 }
 
+GuestMarks::Set LinkWatch::due_marks() const {
+  GuestMarks::Set marks;
+  std::map<FileId, std::set<Process>> claimants;
+  std::set<FileId> held;
+  std::set<Process> running;
+  for (const auto& [handle, guest] : owners_) {
+    if (handle->token().guest.is_holding) running.insert(guest->process);
+  }
+  for (const auto& [handle, guest] : owners_) {
+    const Token& token = handle->token();
+    // What a guest that runs only reads, with no lease, it has chosen not to keep.
+    const bool is_a_medium = guest->has_arrived() && !token.is_open_for_writing &&
+                             !token.guest.credential.names_a_hold();
+    const bool waits = is_arriving(token) && !is_a_medium;
+    // Its reader lease would end with a fence.
+    const bool is_a_base = token.guest.credential.is_missing() && !guest->has_arrived();
+    // libvirt ends a source, but leaves a paused guest whose memory it has dumped without its
+    // locks.
+    const bool may_go_on = !token.needs_lease() &&
+                           (guest->disks.at(handle).is_released ||
+                            (token.has_handed_over && !token.guest.is_holding &&
+                             !running.contains(guest->process) && is_libvirts(guest->process)));
+    if (waits || is_a_base || may_go_on) marks.emplace(token.file, arrival_byte);
+    if (waits || token.guest.has_held || token.is_open_for_writing)
+      claimants[token.file].insert(guest->process);
+    if (token.guest.is_holding) held.insert(token.file);
+  }
+  for (const FileId file : held) {
+    const std::set<Process>& guests = claimants[file];
+    if (guests.size() > 1 && std::ranges::count_if(guests, is_alive) > 1)
+      marks.emplace(file, second_guest_byte);
+  }
+  return marks;
+}
+
+Task<> LinkWatch::keep_marks() {
+  GuestMarks marks(host_);
+  while (!stopping_) {
+    const GuestMarks::Set due = due_marks();
+    co_await marks.tend(due);
+    if (!stopping_ && due == due_marks()) co_await changed_.wait_for(marking_interval);
+  }
+}
+
 Task<> LinkWatch::run() {
   TaskGroup followers(runtime_);
+  followers.spawn(keep_marks());
   for (Instant next_burial{}; !stopping_;) {
     awaited_.clear();
     for (const auto& [handle, guest] : owners_) {

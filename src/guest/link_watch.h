@@ -19,6 +19,7 @@
 
 #include "base/semaphore.h"
 #include "base/task_group.h"
+#include "guest/guest_marks.h"
 #include "guest/link_history.h"
 #include "image/handle.h"
 #include "restart/record_files.h"
@@ -46,6 +47,8 @@ class LinkWatch {
   Task<Instant> note_stop(Handle& handle);
   // Its guest keeps the hold, and can leave with no further call until its next note_start().
   void note_pause(Handle& handle);
+  // Its guest is on a socket, and has let go for what may have been a mere pause during a copy.
+  void note_release(Handle& handle);
 
   // It has held some file of this volume, so its memory is here.
   bool has_arrived(Process process) const;
@@ -54,7 +57,7 @@ class LinkWatch {
  private:
   struct Disk {
     Instant next_exchange{};
-    bool is_paused = false;
+    bool is_paused = false, is_released = false;
   };
   struct Guest {
     Guest(Runtime& runtime, Process its_process) : process(its_process), reader(runtime, process) {}
@@ -86,6 +89,8 @@ class LinkWatch {
   Task<> look(Guest& guest);
   Task<> exchange(Guest& guest, Handle* handle, bool is_leaving);
   Task<> follow(std::shared_ptr<Guest> guest);
+  GuestMarks::Set due_marks() const;
+  Task<> keep_marks();
 
   Host& host_;
   Runtime& runtime_;

@@ -8,10 +8,15 @@
 namespace atsfs {
 namespace {
 
-std::optional<std::vector<std::string>> listed_paths(Process process, uint64_t volume_id) {
+std::ifstream open_list(Process process) {
   const std::filesystem::path directory = runtime_root(0) / "domains";
   std::ifstream file(directory / std::to_string(process.birth));
   if (!file) file.open(directory / fmt::format("{}-{}", process.birth, process.id));
+  return file;
+}
+
+std::optional<std::vector<std::string>> listed_paths(Process process, uint64_t volume_id) {
+  std::ifstream file = open_list(process);
   const Json list = Json::parse(file, nullptr, /*allow_exceptions=*/false);
   if (!list.is_object()) return std::nullopt;
   const std::string volume = fmt::format("{:016x}", volume_id);
@@ -21,6 +26,8 @@ std::optional<std::vector<std::string>> listed_paths(Process process, uint64_t v
 }
 
 }  // namespace
+
+bool is_libvirts(Process process) { return open_list(process).is_open(); }
 
 Task<bool> is_plugged_in(Volume& volume, Process process, FileId file) {
   const auto listed = listed_paths(process, volume.volume_id());

@@ -15,5 +15,6 @@ namespace atsfs {
 
 // False for a process that has no such list, and if anything cannot be read.
 Task<bool> is_plugged_in(Volume& volume, Process process, FileId file);
+bool is_libvirts(Process process);  // it has such a list
 
 }  // namespace atsfs

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "map/plane_space.h"
+#include "volume/snapshots.h"
+
 namespace atsfs {
 namespace {
 
@@ -12,7 +15,7 @@ constexpr uint64_t credits_in_the_room = 4;
 constexpr size_t parallel_files = 32;
 // Refused guests ask again and again, and must not keep the array busy with counts.
 constexpr int rest_per_count = 4;
-constexpr Duration shortest_rest = 100ms, longest_rest = 5s;
+constexpr Duration shortest_rest = 100ms, longest_rest = 2s;
 // Only the quotas of a file that was idle get so old.
 constexpr Duration oldest_assignment = 3s;
 
@@ -24,8 +27,14 @@ bool counts_as_empty(const Error& error) {
 
 Task<Status> add_space_of(Volume& volume, FileId file, bool is_listed, uint64_t& bytes) {
   const Result<Attributes> found = co_await volume.attributes(file);
-  if (found && (is_listed || !found->linked)) bytes += found->allocated_bytes + found->map_bytes;
-  co_return found || counts_as_empty(found.error()) ? ok() : fail(found.error());
+  if (!found) co_return counts_as_empty(found.error()) ? ok() : fail(found.error());
+  if (!is_listed && found->linked) co_return ok();
+  bytes += found->allocated_bytes + found->map_bytes;
+  if (found->map_bytes == 0) co_return ok();  // it has no index, and so no wide plane
+  const Result<uint64_t> blocks =
+      co_await count_wide_map_blocks(volume.snapshots().context(), file);
+  bytes += blocks.value_or(0) * block_bytes;
+  co_return blocks || counts_as_empty(blocks.error()) ? ok() : fail(blocks.error());
 }
 
 Task<Status> add_files_beneath(Volume& volume, FileId top, std::set<FileId>& files) {
@@ -57,6 +66,9 @@ Task<Error> leaves_no_room(Volume& volume, Quota quota) {
 }
 
 void Quotas::assign(FileId file, const Inherited& inherited) {
+  const auto known = files_.find(file);
+  if (inherited.doubt && (known == files_.end() || !known->second.directories))
+    return note_failure(file, *inherited.doubt);
   Assignment& assignment = files_[file];
   assignment.asked_at = runtime_.now();
   if (inherited.is_whole || !assignment.directories) assignment.directories = std::set<FileId>{};
@@ -90,13 +102,24 @@ Task<> Quotas::learn_again(FileId file) {
 }
 
 void Quotas::keep_only(const std::function<bool(FileId)>& is_open) {
-  std::erase_if(files_, [&](const auto& each) { return !is_open(each.first); });
+  std::erase_if(files_, [&](const auto& each) {
+    return !is_open(each.first) && !watched_.contains(each.first);
+  });
 }
 
 Task<> Quotas::stop() {
   stopping_ = true;
   counted_.notify_all();
   (void)co_await counting_.join();
+}
+
+Task<GrowthGate::Watch> Quotas::watch(FileId file) {
+  const Watch watch(nullptr,
+                    [this, place = watched_.insert(file)](const void*) { watched_.erase(place); });
+  const auto found = files_.find(file);
+  if (found == files_.end() || !found->second.directories || is_due(found->second))
+    co_await learn_(file);
+  co_return watch;
 }
 
 bool Quotas::take(FileId file) {
@@ -132,7 +155,7 @@ Task<Status> Quotas::wait_for_room(FileId file, uint64_t blocks) {
 
 Task<Status> Quotas::wait_for_room_in(FileId directory, uint64_t blocks) {
   Account& account = accounts_.at(directory);
-  for (const uint64_t earlier = account.begun; account.ended <= earlier;) {
+  for (const uint64_t earlier = account.begun - account.is_resting; account.ended <= earlier;) {
     if (account.credit >= blocks) co_return ok();
     if (stopping_) co_return fail(Code::not_ready, "the daemon is stopping");
     begin_count(directory, account);
@@ -152,8 +175,10 @@ void Quotas::begin_count(FileId directory, Account& account) {
 
 Task<> Quotas::count(FileId directory, Account& account) {
   co_await runtime_.yield();  // take() is called in the middle of a step
+  account.is_resting = true;
   while (!stopping_ && runtime_.now() < account.rests_until)
     co_await counted_.wait_for(account.rests_until - runtime_.now());
+  account.is_resting = false;
   const Instant began = runtime_.now();
   const uint64_t taken_before = account.taken;
   const std::shared_ptr<Volume> volume = volume_();

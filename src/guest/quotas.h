@@ -40,6 +40,7 @@ class Quotas final : public GrowthGate {
   std::set<FileId> take_waiters() { return std::exchange(waiters_, {}); }  // since the last call
   Task<> stop();  // waits for the counts that are running
 
+  Task<Watch> watch(FileId file) override;
   bool take(FileId file) override;
   Task<Status> wait_for_room(FileId file, uint64_t blocks) override;
 
@@ -54,6 +55,7 @@ class Quotas final : public GrowthGate {
     uint64_t begun = 0, ended = 0;  // counts
     Result<uint64_t> room = 0;      // by the last
     Instant rests_until;            // after one that found no room
+    bool is_resting = false;        // the count that has begun has read nothing yet
     std::set<FileId> grown;         // since the last began
   };
 
@@ -72,7 +74,8 @@ class Quotas final : public GrowthGate {
   PresentVolume volume_;
   Learn learn_;
   std::map<FileId, Account> accounts_;  // by directory; none is ever removed
-  std::map<FileId, Assignment> files_;  // that are open
+  std::map<FileId, Assignment> files_;  // that are open or watched
+  std::multiset<FileId> watched_;
   std::set<FileId> waiters_;
   bool stopping_ = false;
   TaskGroup counting_;

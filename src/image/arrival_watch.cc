@@ -24,6 +24,16 @@ bool has_its_source_ended(const Credential& shown, const LeaseRecord& lease,
 
 }  // namespace
 
+bool ArrivalWatch::is_left_to(const User& user, Users& users, const LeaseRecord& lease,
+                              const LeaseContext& context) {
+  const Ticket shown = user.token.guest.credential.ticket;
+  auto is_its_source = [&](const User& other) {
+    return other.token.guest.has_held && other.token.guest.credential.ticket == shown;
+  };
+  return shown != Ticket{} && std::ranges::count(lease.good, shown) > 0 && !is_unreleased(lease) &&
+         !successor_of(lease, context) && std::ranges::none_of(users, is_its_source);
+}
+
 bool ArrivalWatch::is_worth_waiting(const LeaseRecord& lease, const LeaseContext& context) {
   if (is_being_written(lease, context.registry))
     return context.registry.has_missed_a_beat(lease.writer);
@@ -73,13 +83,17 @@ Task<Result<Duration>> ArrivalWatch::look() {
   for (User& user : users_) {
     const GuestState& guest = user.token.guest;
     if (!is_waiting(user) || std::ranges::count(shown_before, guest.credential) == 0) continue;
-    if (guest.owes_its_hold && !is_worth_waiting(lease, context)) {
+    const bool has_booted = guest.owes_its_hold && !guest.credential.names_a_hold();
+    const bool is_alone = guest.owes_its_hold && is_left_to(user, users_, lease, context);
+    const bool may_get_it = has_booted ? is_worth_waiting(lease, context)
+                                       : is_of_the_latest_hold(guest.credential, lease);
+    if (guest.owes_its_hold && !may_get_it) {
       image_.lease_holder().holds().amend(user,
                                           [](GuestState& next) { next.owes_its_hold = false; });
     }
-    const bool is_due = guest.owes_its_hold
+    const bool is_due = has_booted
                             ? !is_being_written(lease, context.registry)
-                            : has_its_source_ended(guest.credential, lease, context);
+                            : is_alone || has_its_source_ended(guest.credential, lease, context);
     if (is_due) {
       co_await begin_hold_for(user);
       co_return context.session.beat_interval();

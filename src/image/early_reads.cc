@@ -36,17 +36,48 @@ bool reads_before_its_hold(const User& user) {
 Task<Result<bool>> admit_early_read(Handle& handle, const View& view) {
   Image& image = handle.image();
   const Tenure written_in = view.written_in;
-  const bool is_beside_a_writer = is_being_written(view.basis, image.context().registry) &&
-                                  written_in == view.basis.tenure &&
+  const bool is_beside_a_writer = is_being_written(*view.basis, image.context().registry) &&
+                                  written_in == view.basis->tenure &&
                                   guard("booted_guest_outwaits_a_writer");
   if (is_beside_a_writer && !image.has_moved_on(handle.token(), view)) {
-    CO_TRY(co_await outwait(handle, view.basis.writer));
+    CO_TRY(co_await outwait(handle, view.basis->writer));
     co_return false;
   }
   if (!guard("early_read_is_remembered")) co_return true;
   image.lease_holder().holds().amend(
       handle.user(), [=](GuestState& next) { note_reading(next.credential, written_in); });
   co_return true;
+}
+
+Credential missing_as_of_now(Handle& handle) {
+  Credential missing = Credential::missing();
+  if (!handle.is_held_for(Access::exclusive))
+    missing.tenure = {handle.image().lease_holder().written_in().value + 1};
+  return missing;
+}
+
+bool is_written_since(const Credential& missing, Tenure written_in) {
+  return missing.is_missing() && missing.tenure != Tenure{} && written_in >= missing.tenure;
+}
+
+bool has_a_changed_base(const Token& token, Tenure written_in) {
+  return !token.was_open_for_writing && is_written_since(token.guest.credential, written_in);
+}
+
+// A missing credential has no other use for that field.
+Credential judged_at_its_lock(Credential missing) {
+  missing.handoffs = Credential::any_handoffs;
+  return missing;
+}
+
+bool reads_a_changed_base(const Token& token, Tenure written_in) {
+  const Credential& shown = token.guest.credential;
+  return has_a_changed_base(token, written_in) && shown != judged_at_its_lock(shown);
+}
+
+Error base_has_changed() {
+  return {Code::superseded,
+          "this file was written while a guest that reads it was waiting to run; end that guest"};
 }
 
 }  // namespace atsfs

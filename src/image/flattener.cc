@@ -18,7 +18,10 @@ constexpr uint32_t blocks_between_yields = 256;
 Task<> ask_for_space(ImageContext& context, Freeing& freeing, FileId file) {
   if (!freeing.asking_for_space.insert(file).second) co_return;
   Status allowed;
-  if (context.growth_gate) allowed = co_await context.growth_gate->wait_for_room(file, 1);
+  if (context.growth_gate) {
+    const GrowthGate::Watch watch = co_await context.growth_gate->watch(file);
+    allowed = co_await context.growth_gate->wait_for_room(file, 1);
+  }
   if (allowed && !context.pool.source())
     (void)co_await context.pool.wait_for_block(context.deadline(context.session.patience()));
   freeing.asking_for_space.erase(file);
@@ -53,6 +56,8 @@ Task<Result<Tidied>> Flattener::run() {
     if (job.flattened_to == LogicalBlock{}) CO_TRY(co_await pass->publish());
   }
   if (map.root().has_origin()) {
+    GrowthGate::Watch watch;
+    if (context.growth_gate) watch = co_await context.growth_gate->watch(map.root().file);
     const LogicalBlock first = job.flattened_to;
     TaskGroup copies(runtime);
     const Status walked = co_await walk(copies);

@@ -97,6 +97,9 @@ Task<> FreeBatch::visit(RegionIndex index, [[maybe_unused]] FreeingPace::Step st
   Status status;
   if (!region) {
     status = fail(region.error());
+    if (failed_with(region, Code::damaged) && context_.session.damage_watch()) {
+      for (const Share& share : shares) share.batch->job_.met_a_damaged_region = true;
+    }
   } else if (!*region) {
     for (const Share& share : shares) note_wanted(share.batch->job_, index);
   } else {

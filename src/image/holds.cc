@@ -3,6 +3,7 @@
 #include "lease/live_tickets.h"
 #include "lease/successor.h"
 #include "lease/ticket_rule.h"
+#include "lease/ticket_stamp.h"
 
 namespace atsfs {
 namespace {
@@ -26,7 +27,8 @@ bool stops_unseen(Users& users, const User& holder) {
 
 bool may_have_been_saved_unseen(Users& users, const User& holder) {
   const Ticket ticket = holder.token.guest.credential.ticket;
-  return ticket != Ticket{} && ticket == plain_form(ticket) && stops_unseen(users, holder) &&
+  return ticket != Ticket{} && ticket == plain_form(ticket) &&
+         (stops_unseen(users, holder) || ticket == holder.in_its_rings) &&
          guard("neighbours_write_voids_a_save");
 }
 
@@ -54,8 +56,11 @@ void Holds::amend(const User& user, const std::function<void(GuestState&)>& chan
     each->amend([&](Token& next) { next.guest = state; });
 }
 
-Ticket Holds::new_ticket() const {
-  return {std::max<uint64_t>(context_.session.runtime().random() & ~live_ticket_bit, 1)};
+Ticket Holds::new_ticket(Process process) const {
+  const uint64_t random = context_.session.runtime().random();
+  const Ticket drawn = process == Process{} ? plain_form({random})
+                                            : stamped_ticket(random, process.id, process.birth);
+  return std::max(drawn, Ticket{1});
 }
 
 Credential Holds::own(Ticket ticket, Tenure tenure) const {
@@ -73,7 +78,8 @@ void Holds::draw(const User& user) {
   if (user.token.guest.drawn != Ticket{}) return;
   const Ticket last = user.token.guest.credential.ticket;
   const bool is_new = last == Ticket{} || guard("every_hold_has_a_new_ticket");
-  amend(user, [&](GuestState& next) { next.drawn = is_new ? new_ticket() : last; });
+  amend(user,
+        [&](GuestState& next) { next.drawn = is_new ? new_ticket(user.token.process) : last; });
 }
 
 void Holds::block_changes() {
@@ -190,7 +196,8 @@ void Holds::review() {
     if (!holds(user) || user.is_stranded) continue;
     if (has_tickets() && user.token.guest.credential.kind == Credential::Kind::pair) {
       reached("ticket_drawn_at_the_upgrade");
-      amend(user, [&](GuestState& next) { next.credential = own(new_ticket(), {}); });
+      amend(user,
+            [&](GuestState& next) { next.credential = own(new_ticket(user.token.process), {}); });
     }
     if (!is_needed(user)) end(user);
   }

@@ -59,7 +59,7 @@ class Holds {
 
  private:
   bool has_tickets() const { return context_.session.has(Feature::tickets); }
-  Ticket new_ticket() const;
+  Ticket new_ticket(Process process) const;
   bool is_needed(const User& holder) const;
   void end(const User& holder);
   void show_a_holder(LeaseRecord& lease) const;

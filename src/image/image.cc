@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "claim/fencing.h"
+#include "image/early_reads.h"
 
 namespace atsfs {
 namespace {
@@ -137,7 +138,7 @@ bool Image::is_bad(const GuestState& guest, const LeaseRecord& lease, Tenure wri
 }
 
 bool Image::has_moved_on(const Token& token, const View& view) const {
-  const LeaseRecord& lease = view.basis;
+  const LeaseRecord& lease = *view.basis;
   const Finding disk{.last_written_in = view.content->root().last_writers_tenure,
                      .being_written_in = has_a_rival(lease, context_) ? lease.tenure : Tenure{},
                      .last_writer = view.content->root().last_writer};
@@ -160,6 +161,7 @@ Task<Result<bool>> Image::has_overtaken(Token token) {
 
 bool Image::refuses_reads(const User& user) const {
   const GuestState& guest = user.token.guest;
+  if (content() && reads_a_changed_base(user.token, lease_holder_.written_in())) return true;
   if (guest.is_holding || !user.reads_only_its_own()) return false;
   if (user.is_superseded()) return true;
   return guest.credential.names_a_hold() && !lease_holder_.is_viewed() && content() &&
@@ -204,7 +206,10 @@ Task<Status> Image::take_lease(User& user, Purpose purpose, Duration deadline, b
       claimant));
   if (is_refused()) co_return fail(superseded());
   if (purpose == Purpose::remove && lease_holder_.condition() == Condition::damaged) co_return ok();
-  co_return lease_holder_.usability();
+  CO_TRY(lease_holder_.usability());
+  if (purpose == Purpose::read && has_a_changed_base(user.token, lease_holder_.written_in()))
+    co_return fail(base_has_changed());
+  co_return ok();
 }
 
 // The caller marks the user as needing the lease before its next wait.

@@ -25,7 +25,7 @@ void ReadAhead::expect_a_read_of_the_start(Image& image) {
 Task<> ReadAhead::read_the_start(std::shared_ptr<Image> image) {
   ReadAhead& self = of(image->context());
   const std::optional<View> view = (co_await image->view()).value_or(std::nullopt);
-  if (!view || view->basis.writer || self.fills_ >= fills_at_once) co_return;
+  if (!view || view->basis->writer || self.fills_ >= fills_at_once) co_return;
   const std::shared_ptr<Run> run = self.run_of(view->content);
   co_await self.fill(*run, *view->content, 0);
 }

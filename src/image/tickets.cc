@@ -141,6 +141,24 @@ Task<Status> begin_hold(Handle& handle) {
   co_return begun;
 }
 
+Task<> note_arrival(Handle& handle) {
+  User& user = handle.user();
+  const GuestState& guest = user.token.guest;
+  if (guest.has_held || !guest.credential.names_a_hold()) co_return;
+  const std::shared_ptr<Image> image = handle.image().shared_from_this();
+  const bool has_a_source = handle.is_being_handed_here() || handle.is_held_for(Access::exclusive);
+  // Between hosts the handoff decides, so that to cancel it keeps a left-over target off the file.
+  if (has_a_source && !image->is_writer()) co_return;
+  image->lease_holder().holds().amend(user, [](GuestState& next) { next.owes_its_hold = true; });
+  if (handle.is_suspended()) co_return;
+  image->watch_for_arrivals();
+  if (has_a_source) co_return;
+  ImageContext& context = image->context();
+  const Result<FileRecords> records = co_await read_file(context.session, image->id());
+  if (records && ArrivalWatch::is_left_to(user, image->users(), records->lease, context))
+    (void)co_await image->begin_hold(user);  // else the watch or its first change does
+}
+
 void extend_hold(Handle& handle) {
   if (!handle.token().guest.is_holding || handle.is_suspended()) return;
   handle.user().has_changed = true;

@@ -33,6 +33,9 @@ void show(Handle& handle, Credential credential);
 // For a guest with no locks that boots, or has held the file before, as it opens that for writing.
 // It waits for no other holder. If that one's host is silent, the hold begins after the takeover.
 Task<Status> begin_hold(Handle& handle);
+// For a guest with no locks that has its memory and a ticket, and is about to run. Its hold begins
+// now if it was restored, or once a source on this host has ended.
+Task<> note_arrival(Handle& handle);
 // The hold of a guest with no locks lasts for as long as this handle too, though it only reads.
 void extend_hold(Handle& handle);
 Task<Status> end_hold(Handle& handle);  // in order, unless it has a lock

@@ -82,6 +82,11 @@ Task<> Tidier::work(FileId file, Job& job) {
   job.running = false;
   ++places(job.runs_as_large);
   if (!outcome) spdlog::debug("cannot tidy file {} now: {}", file.index, outcome.error().message);
+  if (std::exchange(job.met_a_damaged_region, false) && failed_with(outcome, Code::damaged) &&
+      job.retried && guard("frees_outwait_a_damaged_region")) {
+    outcome = Tidied::later;
+    job.promises_space_until = 0s;
+  }
 
   if (job.promises_space_until != 0s) job.beats_of_rest = 0;
   const bool may_pass = failed_with(outcome, Code::busy) || failed_with(outcome, Code::damaged);

@@ -29,6 +29,7 @@ struct User {
   bool is_a_newcomer = true;    // until the way is first cleared for it
   std::vector<LinkHash> links;  // that its guest has had before its first hold
   std::pair<Ticket, LinkHashes> published;
+  Ticket in_its_rings;  // while a socket's guest has this one it is paused, and may be saved unseen
   const User* stands_in_for = nullptr;
 
   Token token;  // changed only by amend()

@@ -56,7 +56,7 @@ Task<Result<std::optional<View>>> Views::get() {
   }
   if (!lease_holder_.is_viewed() || !is_of_this_state()) co_return std::nullopt;
   const LeaseRecord& basis = lease_holder_.basis();
-  co_return View{lease_holder_.content(), basis, shown_,
+  co_return View{lease_holder_.content(), std::make_shared<LeaseRecord>(basis), shown_,
                  source_->has_records ? basis.tenure : lease_holder_.written_in()};
 }
 
@@ -129,21 +129,21 @@ Task<Result<bool>> Views::is_still_true(const View& view, Writers writers) {
   ATSFS_ASSERT(view.content->tenure() == Tenure{});
   CO_ASSIGN(FileRecords now, co_await read_file(session_, id_));
   const bool has_journals_blocks = view.content->map()->unpublished().has_mapped();
-  const bool is_behind = !has_same_writer(view.basis, now.lease);
+  const bool is_behind = !has_same_writer(*view.basis, now.lease);
   // A later tenure's root cannot show whether that journal ended too soon.
   const bool may_be_behind =
       writers == Writers::may_have_changed &&
-      !(has_journals_blocks && view.content->root().applied_tenure > view.basis.tenure);
+      !(has_journals_blocks && view.content->root().applied_tenure > view.basis->tenure);
   const bool holds =
-      view.basis.reuse_count == now.lease.reuse_count && (!is_behind || may_be_behind);
+      view.basis->reuse_count == now.lease.reuse_count && (!is_behind || may_be_behind);
   // The next attempt finds out whether it is gone, or has become this host's orphan.
   bool is_true = now.is_linked() && (holds || !guard("reader_checks_reuse_count"));
   is_true &= !view.content->peer_promises().is_outdated();
   const bool depends_on_the_writer =
       has_journals_blocks && guard("journals_blocks_end_with_the_writer");
   if (is_true && depends_on_the_writer) {
-    CO_ASSIGN(const Peer slot, co_await glance_at(session_, context_.registry, view.basis.writer));
-    is_true = !slot.shows_ended(view.basis.writer);
+    CO_ASSIGN(const Peer slot, co_await glance_at(session_, context_.registry, view.basis->writer));
+    is_true = !slot.shows_ended(view.basis->writer);
   }
   if (is_true && !is_behind) co_return true;
   reached("reader_view_outdated");

@@ -14,9 +14,9 @@ namespace atsfs {
 // A map with no lease behind it, and the lease record as it was before the map was read.
 struct View {
   std::shared_ptr<Content> content;
-  LeaseRecord basis;
-  uint64_t ticket = 0;  // of its load
-  Tenure written_in;    // by the root page, or by the writer's journal
+  std::shared_ptr<const LeaseRecord> basis;  // apart, since a waiting read has room for many views
+  uint64_t ticket = 0;                       // of its load
+  Tenure written_in;                         // by the root page, or by the writer's journal
 };
 
 // Reads that were sent within the same call. A load may use them if the stamp has not moved since,

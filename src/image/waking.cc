@@ -52,6 +52,22 @@ Task<Status> take_back(Membership& membership, Handle& handle, Occasion occasion
   co_return co_await ask_verdict(membership, handle, occasion);
 }
 
+// A removal on this host shares the lease, and passes over a guest that is still suspended.
+Status check_keeps_its_name(Handle& handle) {
+  const Token& token = handle.token();
+  if (!runs_a_guest(token.program) && !token.guest.credential.is_a_guests()) return ok();
+  TRY(handle.check_is_named());
+  if (std::ranges::none_of(handle.image().users(), &User::is_removing)) return ok();
+  return fail(Code::not_ready, "the file is being deleted or replaced; try again");
+}
+
+Task<> give_back(const std::vector<Handle*>& handles) {
+  for (Handle* handle : handles) {
+    if (handle->user().access == Access::none) continue;
+    (void)co_await handle->image().set_access(handle->user(), Access::none);
+  }
+}
+
 void finish(Handle& handle) {
   User& user = handle.user();
   ATSFS_ASSERT(user.is_suspended);
@@ -84,12 +100,15 @@ Task<std::optional<Refusal>> wake(Membership& membership, std::vector<Handle*> h
       const bool was_taken = occasion == Occasion::resume &&
                              failed_with(status, Code::superseded) && handle->image().content() &&
                              is_taken(handle->token(), handle->image().finding());
-      for (Handle* other : handles) {
-        if (other->user().access == Access::none) continue;
-        (void)co_await other->image().set_access(other->user(), Access::none);
-      }
+      co_await give_back(handles);
       co_return Refusal{handle->id(), status.error(), was_taken};
     }
+  }
+  for (Handle* handle : handles) {
+    const Status named = occasion == Occasion::resume ? check_keeps_its_name(*handle) : ok();
+    if (named) continue;
+    co_await give_back(handles);
+    co_return Refusal{handle->id(), named.error()};
   }
   for (Handle* handle : handles) finish(*handle);
   co_return std::nullopt;

@@ -39,6 +39,10 @@ std::string name_of(Feature feature) {
       return "mending";
     case Feature::dated_rights:
       return "dated_rights";
+    case Feature::dated_sizes:
+      return "dated_sizes";
+    case Feature::lone_pages:
+      return "lone_pages";
     case Feature::large_fleets:
       return "large_fleets";
     default:
@@ -65,8 +69,10 @@ Features Features::released() {
            Feature::policies,
            Feature::mending,
            Feature::dated_rights,
+           Feature::dated_sizes,
            Feature::large_fleets,
            Feature::early_answer,
+           Feature::lone_pages,
        }) {
     all = all | of(feature);
   }

@@ -29,6 +29,8 @@ enum class Feature : uint8_t {
   mending = 18,          // a host may mend a damaged record while others run
   large_fleets = 19,     // a silent host may be suspended, and a slot says how many keys fit
   dated_rights = 20,     // an xattr record says when its file last got another owner or mode
+  dated_sizes = 21,      // a root page commits a receive, and knows its reservation and its past
+  lone_pages = 25,       // a journal goes on past a page of which one copy cannot be written
   for_tests = 31,        // adds nothing, and only a build with test hooks can know it
 };
 

@@ -13,6 +13,7 @@ void noted_fields(auto& codec, LeaseRecord& lease) {
   codec(lease.successor, lease.successor_deadline, lease.successor_host, lease.successor_until,
         lease.awaits_release, lease.taken_back, lease.handoffs, lease.is_name_only,
         lease.was_free_when_named);
+  codec(lease.damaged);
 }
 
 std::string packed(auto value) {
@@ -34,7 +35,7 @@ std::optional<T> unpacked(const std::string& text) {
 
 template <typename R>
 std::optional<Stamped<R>> record_in(const FileNote& note, const Geometry& geometry) {
-  const std::optional<R> record = unpacked<R>(note.copy);
+  const std::optional<R> record = unpacked<R>(note.copy + '\0');  // older ones lack `damaged`
   if (!record || !record->is_valid(geometry)) return std::nullopt;
   return Stamped<R>{*record, {note.version}};
 }

@@ -53,4 +53,28 @@ inline bool has_always_recorded_names(const Superblock& superblock) {
   return superblock.reserved.back() == names_were_always_recorded;
 }
 
+// Which sessions the volume's records may be silent about. It is the last byte but one of
+// Superblock::reserved.
+enum class Forerunners : uint8_t {
+  older_versions,  // one may have used the volume, and they leave out some of their sessions
+  none,
+  at_unknown_ports,    // of an earlier volume on this LUN
+  with_unknown_isids,  // likewise
+};
+
+inline Forerunners forerunners_of(const Superblock& superblock) {
+  return Forerunners(superblock.reserved.rbegin()[1]);
+}
+
+inline void set_forerunners(Superblock& superblock, Forerunners forerunners) {
+  superblock.reserved.rbegin()[1] = uint8_t(forerunners);
+}
+
+// A sector of the table, or of the slots, that is neither blank nor a slot may have been any slot.
+inline bool is_garbled_slot(std::span<const uint8_t> sector) {
+  if (is_all_zeros(sector)) return false;
+  const auto envelope = open_envelope(sector);
+  return !envelope || envelope->magic != SlotRecord::magic;
+}
+
 }  // namespace atsfs

@@ -156,6 +156,11 @@ struct RootPage : Stretches<max_stretches> {
   bool collection_due = false;  // some versions may be garbage
   bool is_flattening = false;
 
+  // With Feature::dated_sizes. The counts wrap, and tell a repeated command what it has missed.
+  LogicalBlock reserved_end;   // blocks between the end of the file and this one are meant to stay
+  uint32_t shrinks = 0;        // how often the size has fallen
+  uint32_t past_requests = 0;  // no fewer than the table's `past` has ever been given
+
   // A crash, or a full volume, can leave a file with only one. It then has no planes and no table.
   bool has_index() const { return index_block_count() == 2; }
   uint32_t index_block_count() const {
@@ -180,8 +185,14 @@ struct RootPage : Stretches<max_stretches> {
           self.last_writers_tenure);
     codec(self.index_blocks, self.planes, self.has_table, self.newest_epoch, self.origin,
           self.collection_due, self.is_flattening);
+    codec(self.reserved_end, self.shrinks, self.past_requests);
   }
   bool is_valid(const Geometry& geometry) const;
+  void resize(uint64_t next, bool counts_shrinks) {
+    if (next < size) reserved_end = {};
+    if (next < size && counts_shrinks) ++shrinks;
+    size = next;
+  }
   LogicalBlock size_in_blocks() const { return {uint32_t(divide_up(size, block_bytes))}; }
 };
 

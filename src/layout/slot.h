@@ -73,6 +73,8 @@ struct Bulletin {
   // With Feature::mending. Also apart.
   MendingCall call;
   MendingAnswer answer;
+  // With Feature::lone_pages, and apart: a page before this may have only one copy.
+  Sequence lone_end;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -139,6 +141,7 @@ struct SlotRecord {
     codec(self.bulletin.call, self.bulletin.answer);
     codec(self.bulletin.offered);
     codec(self.suspension, self.key_limit);
+    codec(self.bulletin.lone_end);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

@@ -36,6 +36,16 @@ struct SnapshotRequest {
   }
   bool is_valid(const Geometry& geometry) const;
 
+  // A repeated `create` or `resize` brings SnapshotCall::count_before, in the field that it leaves
+  // free.
+  void set_count_before(uint32_t count) {
+    (operation == Operation::resize ? identity.value : size) = uint64_t{count} + 1;
+  }
+  std::optional<uint32_t> count_before() const {
+    const uint64_t brought = operation == Operation::resize ? identity.value : size;
+    return brought == 0 ? std::nullopt : std::optional(uint32_t(brought - 1));
+  }
+
   void fail_with(const Error& error);
   Error failure() const;
 };

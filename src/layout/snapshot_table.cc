@@ -19,8 +19,11 @@ bool SnapshotTable::is_valid(const Geometry&) const {
     const bool is_named_right = row.state == SnapshotState::closing
                                     ? row.name.empty()
                                     : check_snapshot_name(row.name).has_value();
+    const bool is_a_draft = row.state == SnapshotState::pending && row.epoch != Epoch{} &&
+                            row.epoch + 1 == epoch &&
+                            (branches.empty() || branches.back().first < row.epoch);
     return row.epoch < epoch && row.size <= max_versioned_bytes &&
-           row.state <= SnapshotState::closing && is_named_right;
+           (row.state <= SnapshotState::closing || is_a_draft) && is_named_right;
   };
   auto is_valid_branch = [&](Branch branch) {
     return branch.parent < branch.first && branch.first <= epoch;
@@ -29,6 +32,17 @@ bool SnapshotTable::is_valid(const Geometry&) const {
          is_rising(snapshots, &SnapshotRow::epoch) && is_rising(branches, &Branch::first) &&
          std::ranges::all_of(snapshots, is_valid_row) &&
          std::ranges::all_of(branches, is_valid_branch);
+}
+
+bool SnapshotTable::decide_by(uint64_t size) {
+  if (snapshots.empty() || snapshots.back().state != SnapshotState::pending) return false;
+  if (snapshots.back().size == size) {
+    snapshots.back().state = SnapshotState::plain;
+  } else {
+    branches.push_back({epoch, {snapshots.back().epoch.value - 1}});
+    snapshots.pop_back();
+  }
+  return true;
 }
 
 const SnapshotRow* SnapshotTable::find(std::string_view name) const {

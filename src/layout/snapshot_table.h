@@ -26,6 +26,7 @@ enum class SnapshotState : uint8_t {
   plain,
   clonable,  // other files may have it as their origin
   closing,   // it has been deleted, and stays without a name while it is some file's origin
+  pending,   // with Feature::dated_sizes, and only on the disk: see SnapshotTable::decide_by()
 };
 
 struct SnapshotRow {
@@ -80,6 +81,10 @@ struct SnapshotTable {
     if (codec.rest().size() >= sizeof(uint16_t) || !self.past.empty()) codec(self.past);
   }
   bool is_valid(const Geometry& geometry) const;
+
+  // Whoever reads a table calls this with the root page's size. A pending snapshot is a draft,
+  // which counts if that is its size, and is skipped otherwise. Returns whether there was one.
+  bool decide_by(uint64_t size);
 
   // Null if there is none. A closing snapshot has no name.
   const SnapshotRow* find(std::string_view name) const;

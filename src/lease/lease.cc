@@ -411,13 +411,13 @@ Task<Result<bool>> Lease::has_other_readers() {
 }
 
 Contest::Contest(LeaseContext& context, FileId file, Purpose purpose, Claimant claimant,
-                 Duration deadline)
+                 Duration deadline, Duration last_resort)
     : context_(context),
       file_(file),
       purpose_(purpose),
       claimant_(claimant),
       deadline_(deadline),
-      last_resort_(context.deadline(context.session.patience())),
+      last_resort_(last_resort),
       began_(context.session.runtime().now()),
       backoff_(context.session, 1ms, 50ms) {}
 
@@ -439,7 +439,14 @@ bool Contest::waits_beyond_deadline(const Lease::Attempt& lost) const {
   const bool awaits_lapse = lost.obstacle->is_a_dead_sources_name && purpose_ == Purpose::write &&
                             claimant_.may_be_a_new_guest() && runs_a_guest(claimant_.program) &&
                             guard("new_guest_outwaits_a_name");
-  return awaits_tidier || awaits_source || awaits_takeover || awaits_lapse;
+  // QEMU asks for its lock once, and stays paused if that fails.
+  const bool awaits_its_sources_end =
+      claimant_.program == Program::incoming_guest && claimant_.bid &&
+      claimant_.bid->guest.awaits_its_first_hold() &&
+      claimant_.bid->guest.credential.names_a_hold() && purpose_ == Purpose::lock &&
+      context_.registry.has_missed_a_beat(lost.obstacle->host);
+  return awaits_tidier || awaits_source || awaits_takeover || awaits_lapse ||
+         awaits_its_sources_end;
 }
 
 Task<Status> Contest::await_next_attempt(Lease::Attempt lost) {

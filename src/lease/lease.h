@@ -112,9 +112,13 @@ class Lease {
 // been asked to let go, or is silent or named by a dead source as a guest starts.
 class Contest {
  public:
-  Contest(LeaseContext& context, FileId file, Purpose purpose, Claimant claimant,
-          Duration deadline);
+  Contest(LeaseContext& context, FileId file, Purpose purpose, Claimant claimant, Duration deadline,
+          Duration last_resort);
 
+  // From a request's coming, since it may first wait behind others for the same file.
+  static Duration last_resort(const LeaseContext& context) {
+    return context.deadline(context.session.patience());
+  }
   void begin_attempt() {
     is_last_attempt_ = claimant_.is_hurried || context_.has_passed(deadline_);
   }

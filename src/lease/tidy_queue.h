@@ -21,7 +21,8 @@ class TidyQueue {
     std::optional<Duration> asked_at;  // the first add() since its last turn began
     uint64_t additions = 0;            // so that a pass can tell whether more came while it ran
     bool running = false, retried = false;
-    uint32_t turns_cut_short = 0;  // in a row, by a release of the lease
+    bool met_a_damaged_region = false;  // in this turn, and it may yet be mended
+    uint32_t turns_cut_short = 0;       // in a row, by a release of the lease
     LogicalBlock cursor;
     uint64_t pending_blocks = 0;
     std::set<RegionIndex> wanted, wanted_in_pass;

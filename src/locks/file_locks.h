@@ -14,6 +14,7 @@
 
 #include "base/hooks.h"
 #include "image/image.h"
+#include "lease/lasting_holds.h"
 #include "locks/byte_locks.h"
 #include "locks/remote_guests.h"
 #include "locks/roster.h"
@@ -97,6 +98,7 @@ class FileLocks {
   using FindRival = std::function<std::optional<Roster::Obstacle>(const Roster&)>;
 
   bool has_lost_its_locks(Incarnation host) const;
+  void drop_lost_locks(Roster& roster) const;
   bool needs_one_of(std::span<const Roster::Obstacle> rivals) const;
   Result<Roster> roster_of(const LockRecord& record) const;
   Task<Result<Roster>> confirm_rival(const FindRival& find_rival);
@@ -116,6 +118,7 @@ class FileLocks {
   LockTraffic& traffic_;
   HostSession& session_;
   Registry& registry_;
+  EndedLives ended_lives_{registry_};
   Claim<LockRecord> record_;
   Holdings claimed_;     // the table's sum, and what has left it but has yet to be handed over
   bool untidy_ = false;  // the record may show more than `claimed_` and the waiters

@@ -41,6 +41,7 @@ class Roster {
   // A newcomer goes to the back, and one with nothing leaves.
   void put(Member member);
   void remove_if(const std::function<bool(Incarnation)>& has_ended);
+  const std::vector<Member>& members() const { return members_; }
   // `self` has been given `granted`. If another host waits for that, `self` has had its turn.
   void note_served(Incarnation self, LockedRange granted);
   void drop_waiters();

@@ -1,23 +1,18 @@
 #include "machine/background_closer.h"
 
-#include <sys/mman.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <system_error>
 #include <thread>
 
 #include "base/assert.h"
 #include "base/hooks.h"
-#include "base/units.h"
 
 namespace atsfs {
 namespace {
 
-// The weight bounds the descriptors and the address space that one stranger can keep in use.
-constexpr size_t full_weight = 64, bytes_per_weight = 16 * GiB;
-// Every thread of ours that maps memory waits for a munmap, so none may be long.
-constexpr size_t unmap_step_bytes = 128 * MiB;
+// The weight bounds the descriptors and the processes that one stranger can keep in use.
+constexpr size_t full_weight = 64, weight_of_a_process = 8;
 // Things come in bursts, and neither a thread nor a wake-up for each is worth its price.
 constexpr std::chrono::milliseconds nap{10};
 constexpr size_t waking_weight = full_weight / 4;
@@ -44,15 +39,8 @@ void BackgroundCloser::close(int descriptor) {
   add({[descriptor] { ::close(descriptor); }, 1});
 }
 
-void BackgroundCloser::unmap(void* start, size_t bytes, size_t page_bytes,
-                             std::shared_ptr<const void> kept) {
-  const auto in_steps = [=, kept = std::move(kept)] {
-    const size_t step = round_up(unmap_step_bytes, page_bytes);
-    for (size_t done = 0; done < bytes; done += step) {
-      munmap(static_cast<char*>(start) + done, std::min(step, bytes - done));
-    }
-  };
-  add({in_steps, 1 + bytes / bytes_per_weight});
+void BackgroundCloser::wait_for_process(std::function<void()> wait) {
+  add({std::move(wait), weight_of_a_process});
 }
 
 bool BackgroundCloser::is_full() const {

@@ -31,8 +31,8 @@ class BackgroundCloser : public std::enable_shared_from_this<BackgroundCloser> {
   void empty(int socket);
   // Counts it against the stranger until it ends.
   void wait_for(ProxyJob job);
-  // `page_bytes` is the size of that memory's pages. `kept` is held until it has been unmapped.
-  void unmap(void* start, size_t bytes, size_t page_bytes, std::shared_ptr<const void> kept);
+  // Likewise for a process that has been killed. `wait` returns once it has gone.
+  void wait_for_process(std::function<void()> wait);
 
   bool is_full() const;
 

@@ -1,5 +1,6 @@
 #include "machine/child_call.h"
 
+#include <sched.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -8,6 +9,9 @@
 #include <csignal>
 #include <memory>
 #include <thread>
+
+// glibc's own name for clone(), which sanitizers would take for a fork().
+extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument, ...);
 
 namespace atsfs {
 namespace {
@@ -51,6 +55,15 @@ Task<int> ask_a_child(Runtime& runtime, Duration patience, std::function<int()> 
     co_await runtime.sleep(rest);
   }
   co_return *answer;
+}
+
+pid_t start_child_in_our_memory(int (*run)(void*), std::span<char> stack, void* argument) {
+  sigset_t all, usual;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &usual);
+  const pid_t child = __clone(run, stack.data() + stack.size(), CLONE_VM | CLONE_FS, argument);
+  pthread_sigmask(SIG_SETMASK, &usual, nullptr);
+  return child;
 }
 
 FileDescriptor borrow_descriptor(int number) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "base/file_descriptor.h"
 #include "base/runtime.h"
@@ -22,6 +23,9 @@ int call_in_a_child(const std::function<int()>& call);
 // The same from a thread of its own, for a caller that must not block. ETIMEDOUT if it takes too
 // long, and then the child goes on by itself.
 Task<int> ask_a_child(Runtime& runtime, Duration patience, std::function<int()> call);
+// One that runs beside this thread, and shares even its errno, so it may make only bare system
+// calls. It takes no signals, and its end sends none. Negative if there can be no child.
+pid_t start_child_in_our_memory(int (*run)(void*), std::span<char> stack, void* argument);
 // On an isolated thread or in its child: a copy of one of the daemon's descriptors.
 FileDescriptor borrow_descriptor(int number);
 

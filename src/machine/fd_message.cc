@@ -24,7 +24,7 @@ int* numbers_in(cmsghdr* part) { return reinterpret_cast<int*>(CMSG_DATA(part));
 
 }  // namespace
 
-bool send_fd_message(int socket, iovec text, std::initializer_list<int> descriptors, int flags) {
+bool send_fd_message(int socket, iovec text, const std::vector<int>& descriptors, int flags) {
   ATSFS_ASSERT(descriptors.size() <= FdMessage::most_descriptors);
   Envelope envelope(text);
   cmsghdr* part = CMSG_FIRSTHDR(&envelope.message);

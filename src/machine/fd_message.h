@@ -3,7 +3,6 @@
 
 #include <sys/uio.h>
 
-#include <initializer_list>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -20,7 +19,7 @@ struct FdMessage {
 };
 
 // Any descriptor that is negative is left out.
-bool send_fd_message(int socket, iovec text, std::initializer_list<int> descriptors, int flags = 0);
+bool send_fd_message(int socket, iovec text, const std::vector<int>& descriptors, int flags = 0);
 FdMessage receive_fd_message(int socket, iovec text, int flags = 0);
 
 }  // namespace atsfs

@@ -2,20 +2,15 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
-#include <csignal>
-
 #include "base/file_descriptor.h"
 #include "base/hooks.h"
 #include "base/units.h"
-
-// glibc's own name for clone(), which sanitizers would take for a fork().
-extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument, ...);
+#include "machine/child_call.h"
 
 namespace atsfs {
 namespace {
@@ -65,13 +60,8 @@ Status free_memory_after_exit() {
   alignas(16) static char stack[64 * KiB];
   const FileDescriptor daemon(int(syscall(SYS_pidfd_open, getpid(), 0)));
   if (!daemon) return fail_with_errno(Code::io, "cannot open a pidfd");
-  // None of our handlers may run there.
-  sigset_t all, usual;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &usual);
-  const int child = __clone(outlive_daemon, std::end(stack), CLONE_VM | CLONE_FS,
-                            reinterpret_cast<void*>(intptr_t(daemon.number())));
-  pthread_sigmask(SIG_SETMASK, &usual, nullptr);
+  const pid_t child = start_child_in_our_memory(outlive_daemon, stack,
+                                                reinterpret_cast<void*>(intptr_t(daemon.number())));
   if (child < 0) return fail_with_errno(Code::io, "cannot start a process");
   return ok();
 }

@@ -1,6 +1,9 @@
 #include "machine/programs.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +11,7 @@
 #include <charconv>
 #include <climits>
 #include <csignal>
+#include <cstring>
 #include <thread>
 
 #include "machine/child_call.h"
@@ -72,6 +76,20 @@ Program program_in(int directory) {
   return program == Program::guest ? guest_in(directory) : program;
 }
 
+// QEMU cannot be built without its assertions, and they name their source file.
+bool has_qemus_driver_in(int directory) {
+  constexpr std::string_view source = "block/file-posix.c";
+  constexpr off_t most_bytes = 256 << 20;
+  const FileDescriptor file(openat(directory, "exe", O_RDONLY));
+  char bytes[64 << 10];
+  for (off_t offset = 0; offset < most_bytes; offset += sizeof bytes - source.size()) {
+    const ssize_t count = pread(file.number(), bytes, sizeof bytes, offset);
+    if (count <= 0) break;
+    if (memmem(bytes, count, source.data(), source.size())) return true;
+  }
+  return false;
+}
+
 bool catches_sigterm(int directory) {
   constexpr std::string_view heading = "\nSigCgt:\t";
   const FileDescriptor file(openat(directory, "status", O_RDONLY));
@@ -88,6 +106,76 @@ bool catches_sigterm(int directory) {
 Startup startup_in(int directory) {
   if (catches_sigterm(directory)) return Startup::over;
   return memory_of(directory) == Memory::loaded ? Startup::loads_state : Startup::under_way;
+}
+
+bool has_path(std::string_view word, const std::function<bool(std::string_view)>& is_its_path) {
+  for (size_t at = word.find('/'); at != word.npos; at = word.find('/', at + 1))
+    if (is_its_path(word.substr(at, word.find_first_of(",\"", at) - at))) return true;
+  return false;
+}
+
+// False if the command line cannot be read. libvirt has "pflash" in the name of a flash's node, and
+// Proxmox "efidisk".
+bool for_each_word(int directory, auto take) {
+  const FileDescriptor file(openat(directory, "cmdline", O_RDONLY));
+  char bytes[4096], word[8192];
+  size_t length = 0;
+  ssize_t count = 0;
+  bool follows_its_option = false;
+  while ((count = read(file.number(), bytes, sizeof bytes)) > 0) {
+    for (char byte : std::string_view(bytes, count)) {
+      if (byte != '\0') {
+        if (length < sizeof word) word[length++] = byte;
+        continue;
+      }
+      const std::string_view whole(word, std::exchange(length, 0));
+      take(whole, follows_its_option || whole.contains("pflash") || whole.contains("efidisk"));
+      follows_its_option = whole.ends_with("-pflash");
+    }
+  }
+  return count == 0;
+}
+
+// As that process would follow it. It is empty if a volume on the way does not answer.
+std::optional<bool> leads_to(int directory, std::string_view value, uint64_t inode) {
+  char path[PATH_MAX] = {};
+  if (value.empty() || value.size() >= sizeof path) return false;
+  value.copy(path, value.size());
+  const bool is_absolute = value.starts_with('/');
+  const FileDescriptor start(openat(directory, is_absolute ? "root" : "cwd", O_PATH));
+  const open_how how{.flags = O_PATH, .mode = 0, .resolve = is_absolute ? RESOLVE_IN_ROOT : 0U};
+  const FileDescriptor file(int(syscall(SYS_openat2, start.number(), path, &how, sizeof how)));
+  if (!file) return errno == EIO || errno == EAGAIN ? std::nullopt : std::optional(false);
+  struct statx found{};
+  return statx(file.number(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &found) == 0 &&
+         found.stx_ino == inode;
+}
+
+std::optional<Mention> mention_in(int directory, uint64_t inode,
+                                  const std::function<bool(std::string_view)>& is_its_path) {
+  bool has_a_flash = false, is_named = false, is_one = false, is_sure = true;
+  auto look_for_its_name = [&](std::string_view word, bool is_a_flashs) {
+    const bool names_it = has_path(word, is_its_path);
+    is_one |= is_a_flashs && names_it;
+    has_a_flash |= is_a_flashs;
+    is_named |= names_it;
+  };
+  if (!for_each_word(directory, look_for_its_name)) return std::nullopt;
+  if (is_one) return Mention::as_a_flash;
+  if (!has_a_flash || is_named) return Mention::otherwise;
+
+  auto follow_paths = [&](std::string_view word, bool is_a_flashs) {
+    while (is_a_flashs && !is_one && !word.empty()) {
+      const size_t end = std::min(word.find_first_of(",=\""), word.size());
+      const std::optional<bool> leads_here = leads_to(directory, word.substr(0, end), inode);
+      is_one = leads_here == true;
+      is_sure &= leads_here.has_value();
+      word.remove_prefix(std::min(end + 1, word.size()));
+    }
+  };
+  const bool is_read = for_each_word(directory, follow_paths);
+  if (is_one) return Mention::as_a_flash;
+  return is_read && is_sure ? std::optional(Mention::perhaps_as_a_flash) : std::nullopt;
 }
 
 }  // namespace
@@ -131,10 +219,26 @@ Task<Program> Programs::as_a_guest(Process process, pid_t thread, uid_t user) {
   co_return program;
 }
 
+Task<bool> Programs::has_qemus_driver(Process process, uid_t user) {
+  co_return co_await ask(process.id, user, has_qemus_driver_in) == 1;
+}
+
 Task<Startup> Programs::startup_of(pid_t thread, uid_t user) {
   const std::optional<int> answer =
       co_await ask(thread, user, [](int directory) { return int(startup_in(directory)); });
   co_return answer && *answer <= int(Startup::over) ? Startup(*answer) : Startup::under_way;
+}
+
+Task<std::optional<Mention>> Programs::find_mention(
+    Process process, uid_t user, uint64_t inode,
+    std::function<bool(std::string_view)> is_its_path) {
+  constexpr int unread = int(Mention::as_a_flash) + 1;
+  const std::optional<int> answer =
+      co_await ask(process.id, user, [inode, is_its_path](int directory) {
+        const std::optional<Mention> mention = mention_in(directory, inode, is_its_path);
+        return mention ? int(*mention) : unread;
+      });
+  co_return answer && *answer < unread ? std::optional(Mention(*answer)) : std::nullopt;
 }
 
 Task<Program> Programs::look_at(pid_t thread, uid_t user, Evidence evidence) {

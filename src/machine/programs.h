@@ -21,6 +21,13 @@ enum class Startup {
   over,
 };
 
+// How a QEMU's command line names a file.
+enum class Mention {
+  otherwise,           // or it has no flash
+  perhaps_as_a_flash,  // not at all, and it has one
+  as_a_flash,
+};
+
 class Programs {
  public:
   explicit Programs(Runtime& runtime) : runtime_(runtime) {}
@@ -34,7 +41,14 @@ class Programs {
   // By its command line alone, which is a sign and no proof: Program::incoming_guest if that has
   // -incoming or -loadstate, Program::unknown if it cannot be read, and otherwise Program::guest.
   Task<Program> as_a_guest(Process process, pid_t thread, uid_t user);
+  // Whether its executable has QEMU's driver for files, and not only its name. If in doubt, no.
+  Task<bool> has_qemus_driver(Process process, uid_t user);
   Task<Startup> startup_of(pid_t thread, uid_t user);
+  // `is_its_path` is asked about each path, from each of its slashes on, and must not allocate. The
+  // answer is empty if the command line cannot be read.
+  // A file that it does not name so is still a flash if a flash's path leads to `inode`.
+  Task<std::optional<Mention>> find_mention(Process process, uid_t user, uint64_t inode,
+                                            std::function<bool(std::string_view)> is_its_path);
 
  private:
   struct Look;

@@ -171,6 +171,13 @@ void BlockMap::make_room_beside(LogicalBlock logical) {
   commons_.pinned.erase(pin);
 }
 
+void BlockMap::resize_without_a_record(uint64_t size) {
+  RootPage& root = amend_root();
+  std::scoped_lock lock(commons_.mutex);
+  root.resize(size, true);
+  ++root.write_count;
+}
+
 void BlockMap::replay(const JournalRecord& record, bool in_root) {
   apply(record, in_root);
   // The dead host may have written only one copy of a header that names this record's leaf.
@@ -206,7 +213,7 @@ void BlockMap::apply_to_root(const JournalRecord& record, const RecordEffect& ef
   if (effect.leaves_a_live_block()) {
     root_.mapped_end = std::max(root_.mapped_end, record.logical + 1);
   }
-  if (effect.size) root_.size = *effect.size;
+  if (effect.size) root_.resize(*effect.size, commons_.session.has(Feature::dated_sizes));
 
   if (record.is_wide()) {
     root_.newest_epoch = std::max(root_.newest_epoch, effect.epoch);

@@ -28,6 +28,8 @@ class BlockMap {
   bool is_root_stored() const { return root_is_stored_; }
   // For the fields that need no journal record, because losing the change costs only some work.
   RootPage& amend_root();
+  // For a draft. It counts as a change of the content.
+  void resize_without_a_record(uint64_t size);
 
   // Null unless the file is a clone. A replay does without.
   const std::shared_ptr<Origin>& origin() const { return origin_; }

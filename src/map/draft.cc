@@ -1,5 +1,6 @@
 #include "map/draft.h"
 
+#include "base/hooks.h"
 #include "map/snapshots.h"
 
 namespace atsfs {
@@ -8,6 +9,7 @@ Task<Status> Draft::begin(std::function<Status()> is_alone) {
   CO_ASSIGN(Semaphore::Permit turn, co_await take_turn_at(file_));
   turn_.emplace(std::move(turn));
   CO_TRY(check_room_for_a_snapshot(file_, row_.name));
+  if (row_.size > max_versioned_bytes) co_return fail(too_large_for_snapshots());
   if (epochs().current() + 1 >= last_epoch)
     co_return fail(Code::too_large, "this file has had too many snapshots; copy it to a new file");
   CO_TRY(co_await file_.get_ready_for_a_cut());
@@ -41,25 +43,40 @@ Task<Status> Draft::zero(uint64_t begin, uint64_t end) {
   co_return co_await file_.zero(begin, end - begin, ZeroMode::punch, true);
 }
 
-// As in a rollback, the file grows before the table is written, and shrinks afterwards.
 Task<Status> Draft::commit() {
-  const uint64_t size_before = file_.size();
-  CO_TRY(co_await zero(row_.size, size_before));
+  CO_TRY(co_await zero(row_.size, file_.size()));
   CO_TRY(co_await file_.publish());
-  Status status;
-  if (row_.size > size_before) status = co_await file_.grow_by_command(row_.size);
-  if (status) status = co_await write_table();
+  if (row_.size != file_.size() && guard("root_commits_a_draft"))
+    co_return co_await commit_by_the_root();
+  co_return co_await commit_by_the_table();
+}
+
+// The size gets no record, because a peer would find that without the root.
+Task<Status> Draft::commit_by_the_root() {
+  row_.state = SnapshotState::pending;
+  CO_TRY(co_await write_table());
+  file_.map()->resize_without_a_record(row_.size);
+  epochs().decide();
+  Status settled = co_await restore_table(*file_.map());
+  if (!settled) settled = co_await restore_table(*file_.map());
+  close();
+  if (!settled) {
+    co_return fail(settled.error().code, "{}. The stream may have been received",
+                   settled.error().message);
+  }
+  (void)co_await note_time_of_change();
+  co_return ok();
+}
+
+Task<Status> Draft::commit_by_the_table() {
+  const Status status = co_await write_table();
   close();
   if (!epochs().is_settled()) {
     co_return fail(status.error().code, "{}. The stream may have been received",
                    status.error().message);
   }
-  const Status shrunk = co_await shrink_by_command(file_, status ? row_.size : size_before);
-  if (!status || shrunk || row_.size >= size_before) co_return status;
-  co_return fail(
-      shrunk.error().code == Code::fenced ? Code::fenced : Code::io,
-      "{}. '{}' was received, but the image may not have shrunk to it. A rollback does that",
-      shrunk.error().message, row_.name);
+  (void)co_await note_time_of_change();
+  co_return status;
 }
 
 Task<Status> Draft::write_table() {
@@ -81,12 +98,12 @@ void Draft::close() {
   if (file_.root().collection_due) file_.map()->note_collection_due();
 }
 
-Task<Status> shrink_by_command(Content& file, uint64_t size) {
-  if (size < file.size()) CO_TRY(co_await file.truncate(size));
-  CO_TRY(co_await file.map()->prepare_step());
-  const Duration now = file.runtime().wall_time().time_since_epoch();
-  file.map()->commit({.change = Change::touch, .value = uint64_t(now.count())});
-  co_return co_await file.publish();
+// Front ends learn of it as of a peer's change.
+Task<Status> Draft::note_time_of_change() {
+  CO_TRY(co_await file_.map()->prepare_step());
+  const Duration now = file_.runtime().wall_time().time_since_epoch();
+  file_.map()->commit({.change = Change::touch, .value = uint64_t(now.count())});
+  co_return co_await file_.publish();
 }
 
 }  // namespace atsfs

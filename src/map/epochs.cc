@@ -1,5 +1,7 @@
 #include "map/epochs.h"
 
+#include <spdlog/spdlog.h>
+
 #include <mutex>
 
 #include "base/hooks.h"
@@ -31,10 +33,22 @@ Task<Status> Epochs::read_table(Lane lane) {
   HostSession& session = commons_.session;
   CO_ASSIGN(const auto copies, co_await PageCopies::read(session, root_.table_address(), 1, lane));
   CO_ASSIGN(auto chosen, copies.choose<SnapshotTable>(0, session.geometry(), root_.file));
+  const Sector spare = root_.table_address().copies[chosen.spare_copy];
+  const auto other =
+      choose_copy<SnapshotTable>({copies.copy(chosen.spare_copy, 0), {}}, session.geometry(),
+                                 root_.table_address(), root_.file);
+  damaged_copy_ = other && other->version != 0 ? std::nullopt : std::optional(spare);
   table_ = std::move(chosen.page);
   stored_ = {chosen.version, chosen.spare_copy};
   is_settled_ = copies.are_equal(0) || !guard("holder_makes_the_copies_equal");
+  decide();
   co_return ok();
+}
+
+void Epochs::decide() {
+  if (!table_.decide_by(root_.size)) return;
+  awaits_the_root_ = true;
+  is_settled_ = false;
 }
 
 Task<Result<SnapshotTable>> Epochs::read_again() {
@@ -42,6 +56,7 @@ Task<Result<SnapshotTable>> Epochs::read_again() {
   CO_ASSIGN(const auto copies,
             co_await PageCopies::read(session, root_.table_address(), 1, Lane::metadata));
   CO_ASSIGN(auto chosen, copies.choose<SnapshotTable>(0, session.geometry(), root_.file));
+  chosen.page.decide_by(root_.size);
   co_return std::move(chosen.page);
 }
 
@@ -110,8 +125,17 @@ Task<Status> Epochs::write_copies(const SnapshotTable& table) {
   const Status status =
       co_await write_pages(commons_.session, {&page, 1}, Lane::metadata, progress);
   stored_.note_write(progress);
+  if (!damaged_copy_) co_return status;
+  if (!status) {
+    co_return fail(status.error().code, "cannot mend one copy of the {} at sector {}: {}",
+                   SnapshotTable::title, *damaged_copy_, status.error().message);
+  }
+  spdlog::warn("mended one copy of the {} at sector {}", SnapshotTable::title, *damaged_copy_);
+  damaged_copy_.reset();
   co_return status;
 }
+
+Task<Status> Epochs::outdate_views() { return atsfs::outdate_views(commons_.session, root_.file); }
 
 Task<Status> Epochs::write(SnapshotTable next) {
   ATSFS_ASSERT(root_.has_table && !turn_.is_free() &&
@@ -122,11 +146,12 @@ Task<Status> Epochs::write(SnapshotTable next) {
   Status status = co_await write_copies(next);
   // A reader of a snapshot that has gone must start again before anything overwrites its blocks.
   if (status && guard("table_outdates_views")) {
-    status = co_await outdate_views(commons_.session, root_.file);
+    status = co_await outdate_views();
   }
   if (status) {
     table_ = std::move(next);
     in_doubt_.reset();
+    awaits_the_root_ = false;
   } else if (is_settled_) {
     reached("table_left_in_doubt");
     in_doubt_ = std::move(next);

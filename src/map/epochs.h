@@ -41,6 +41,14 @@ class Epochs {
   // image.
   void set_draft(std::optional<Epoch> epoch);
   bool has_a_draft() const { return draft_.has_value(); }
+  // From before a draft asks for the turn, until it has ended.
+  void expect_a_draft(bool is_expected) { expected_drafts_ += is_expected ? 1 : -1; }
+  bool expects_a_draft() const { return expected_drafts_ > 0 || has_a_draft(); }
+  // For a table that has just been read or written: see SnapshotTable::decide_by().
+  void decide();
+  // The table on the disk still depends on the root's size. It is not settled then.
+  bool awaits_the_root() const { return awaits_the_root_; }
+  Task<Status> outdate_views();
   // Until the next call, the snapshot of that epoch counts as clonable.
   void pin(std::optional<Epoch> epoch);
   void heed_origin();  // see JournalledMap
@@ -67,9 +75,11 @@ class Epochs {
   State state_ = State::absent;
   SnapshotTable table_;
   StoredAs stored_;
-  bool is_settled_ = true;
+  bool is_settled_ = true, awaits_the_root_ = false;
   std::optional<SnapshotTable> in_doubt_;  // what a failed write may have left
+  std::optional<Sector> damaged_copy_;     // as it was read, until the next write
   std::optional<Epoch> cut_, pinned_, draft_;
+  int expected_drafts_ = 0;
   bool has_origin_ = root_.has_origin();
   Epoch after_last_cut_;
   Viewers viewers_;

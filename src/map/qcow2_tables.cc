@@ -12,17 +12,32 @@ namespace {
 // With QEMU's usual clusters, the largest file has a sixth as many tables.
 constexpr uint64_t max_tables = 1 << 20, max_bytes_read = 256 * MiB;
 constexpr uint64_t bytes_per_read = 128 * KiB;
-// After that the image is lost to QEMU too, or else a raw guest has a bad first sector.
+// After that it is tried only so often, since an array may take long over each failure.
 constexpr Duration patience_with_a_bad_sector = 10s;
+
+constexpr std::array<uint8_t, 4> start_of_parallels{'W', 'i', 't', 'h'};
+
+// As a header whose one cluster covers the table.
+std::optional<qcow2::Header> parse_parallels(std::span<const uint8_t> bytes) {
+  constexpr uint64_t magic_bytes = 16, entries_field = 32, header_bytes = 64;
+  const std::string magic(bytes.begin(), bytes.begin() + magic_bytes);
+  if (magic != "WithoutFreeSpace" && magic != "WithouFreSpacExt") return std::nullopt;
+  uint32_t entries = 0;
+  std::memcpy(&entries, &bytes[entries_field], sizeof entries);
+  return qcow2::Header{.cluster_bytes =
+                           round_up(header_bytes + sizeof entries * le32toh(entries), page_bytes)};
+}
 
 // A write that begins within one may complete it.
 bool may_bring_a_header(uint64_t offset, Buffers from) {
   if (offset >= qcow2::Header::telling_bytes) return false;
   if (offset >= qcow2::magic.size()) return true;
-  auto first = qcow2::magic;
-  const uint64_t length = std::min(first.size() - offset, total_bytes(from));
-  gather(slice(from, 0, length), std::span(first).subspan(offset, length));
-  return first == qcow2::magic;
+  return std::ranges::any_of(std::array{qcow2::magic, start_of_parallels}, [&](const auto& magic) {
+    auto first = magic;
+    const uint64_t length = std::min(first.size() - offset, total_bytes(from));
+    gather(slice(from, 0, length), std::span(first).subspan(offset, length));
+    return first == magic;
+  });
 }
 
 }  // namespace
@@ -33,6 +48,7 @@ Qcow2Tables::Qcow2Tables(HostSession& session, RangeLock& ranges, Read read)
 Task<Status> Qcow2Tables::learn() {
   auto permit = co_await learning_.acquire();
   if (is_known()) co_return ok();
+  if (state_ == State::unreadable && session_.runtime().now() < next_attempt_) co_return ok();
   if (tables_.empty()) {  // which holds up no request of a raw guest
     auto ticket = co_await ranges_.shared(0, page_bytes);
     CO_ASSIGN(const std::optional<qcow2::Header> header, co_await read_header());
@@ -53,8 +69,9 @@ void Qcow2Tables::end_learning() {
   const bool is_complete = !std::exchange(has_missed_some_, false);
   if (is_complete) unreadable_since_.reset();
   if (!is_complete && !unreadable_since_) unreadable_since_ = now;
-  const bool waits = !is_complete && now < *unreadable_since_ + patience_with_a_bad_sector;
-  state_ = waits && guard("unread_header_may_be_qcow2") ? State::unreadable : State::known;
+  if (!is_complete && now >= *unreadable_since_ + patience_with_a_bad_sector)
+    next_attempt_ = now + patience_with_a_bad_sector;
+  state_ = !is_complete && guard("unread_header_may_be_qcow2") ? State::unreadable : State::known;
 }
 
 Task<Status> Qcow2Tables::read_everything() {
@@ -120,7 +137,8 @@ Task<Result<Bytes>> Qcow2Tables::read(uint64_t offset, uint64_t length) {
 
 Task<Result<std::optional<qcow2::Header>>> Qcow2Tables::read_header() {
   CO_ASSIGN(const Bytes bytes, co_await read(0, sector_bytes));
-  co_return qcow2::Header::parse(bytes);
+  const std::optional<qcow2::Header> header = qcow2::Header::parse(bytes);
+  co_return header ? header : parse_parallels(bytes);
 }
 
 void Qcow2Tables::add_tables(std::span<const uint8_t> entries) {

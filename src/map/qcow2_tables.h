@@ -2,6 +2,8 @@
 // change one entry, so a write that is cut off there would ruin entries that it was not meant to
 // change. Such pages go by BlockIo::rewrite() instead. See journal/qcow2-tables.md.
 //
+// A Parallels image has one table, which follows its header and counts as a part of that.
+//
 // A *directory* is an L1 table or the table of refcounts: its entries point at other tables.
 //
 // Invariants:
@@ -73,6 +75,7 @@ class Qcow2Tables {
   uint64_t bytes_read_ = 0;
   bool has_too_many_ = false, has_missed_some_ = false;
   std::optional<Instant> unreadable_since_;
+  Instant next_attempt_{};  // while it is unreadable
 };
 
 }  // namespace atsfs

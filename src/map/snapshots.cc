@@ -63,6 +63,20 @@ void note_as_past(SnapshotTable& table, PastRequest done) {
   if (done.request != RequestId{}) table.past.push_back(done);
 }
 
+// The root must be published before the table that note_as_past() has changed.
+void count_as_past(Content& file) {
+  if (file.has(Feature::dated_sizes)) ++file.map()->amend_root().past_requests;
+}
+
+// Whether a request that has become past since `before` may have dropped out of some table.
+bool may_have_forgotten(std::span<Content* const> files, uint32_t before) {
+  uint32_t since = -before;
+  for (const Content* file : files) since += file->root().past_requests;
+  return std::ranges::any_of(files, [&](Content* file) {
+    return std::min(since, file->root().past_requests) > epochs_of(*file).table().past.size();
+  });
+}
+
 // A command that has undone its own snapshot may take it again.
 enum class Removal { undoing, deletion };
 
@@ -71,6 +85,7 @@ Task<Status> remove_row(Content& file, const std::string& name,
                         Removal removal = Removal::undoing) {
   CO_ASSIGN(const SnapshotRow row, find_snapshot(file, name));
   file.map()->note_collection_due();
+  if (removal == Removal::deletion) count_as_past(file);
   CO_TRY(co_await file.publish());
   SnapshotTable next = epochs_of(file).table();
   const auto place = std::ranges::find(next.snapshots, row);
@@ -135,10 +150,12 @@ Status check_all_may_take(std::span<Content* const> files, const std::string& na
 // That also hides a cut which was never sealed, so the root must first ask for its collection.
 Task<Status> restore_table(JournalledMap& map) {
   Epochs& epochs = map.epochs();
-  if (epochs.current() > epochs.table().epoch) {
+  if (epochs.current() > epochs.table().epoch || epochs.awaits_the_root()) {
     map.note_collection_due();
     CO_TRY(co_await JournalledMap::checkpoint({map.shared_from_this()}, Lane::metadata));
   }
+  // A view with the old root must not get the table that no longer depends on it.
+  if (epochs.awaits_the_root()) CO_TRY(co_await epochs.outdate_views());
   const std::optional<SnapshotTable>& failed = epochs.in_doubt();
   bool is_finished = failed && failed->snapshots.size() <= epochs.table().snapshots.size() &&
                      guard("seen_table_is_not_taken_back");
@@ -164,7 +181,7 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   std::vector<Semaphore::Permit> turns;
   for (Content* file : files) {
     // A draft has the turn for long, and the group's other leases must not be kept all that time.
-    if (files.size() > 1 && epochs_of(*file).has_a_draft())
+    if (files.size() > 1 && epochs_of(*file).expects_a_draft())
       co_return fail(Code::busy,
                      "`atsfs receive` is changing one of these files; wait for its end");
     CO_ASSIGN(Semaphore::Permit turn, co_await take_turn_at(*file));
@@ -172,6 +189,9 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   }
   CO_ASSIGN(const bool is_done, co_await settle_earlier_attempt(files, name, request));
   if (is_done) co_return ok();
+  if (options.past_requests && may_have_forgotten(files, *options.past_requests) &&
+      guard("forgotten_snapshot_is_not_taken_again"))
+    co_return fail(cut_off_in_doubt());
   CO_TRY(check_all_may_take(files, name, options));
   Runtime& runtime = files[0]->runtime();
   TaskGroup group(runtime);
@@ -185,7 +205,8 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
   rows.reserve(files.size());
   for (Content* file : files) {
     if (!guard("group_is_cut_in_one_turn")) co_await runtime.sleep(5ms);
-    const SnapshotIdentity drawn{runtime.random()};
+    SnapshotIdentity drawn{runtime.random()};
+    if (options.identify) drawn = options.identify(file->root().file, drawn.value);
     rows.push_back({.epoch = epochs_of(*file).cut(),
                     .size = file->size(),
                     .time = rows.empty() ? runtime.wall_time() : rows[0].time,
@@ -254,6 +275,7 @@ Task<Status> roll_back(Content& file, std::string name, RequestId request,
   if (row.size > file.size() && guard("rollback_grows_first"))
     CO_TRY(co_await file.truncate(row.size));
   file.map()->note_collection_due();
+  count_as_past(file);
   CO_TRY(co_await file.publish());
   const Status written = co_await epochs_of(file).write(std::move(next));
   if (!written) {
@@ -281,17 +303,19 @@ Task<Result<StoredTable>> read_stored_table(HostSession& session, FileId file) {
   for (bool is_last = false;; is_last = true) {
     CO_ASSIGN(const PageCopies copies,
               co_await PageCopies::read(session, root.page.table_address(), 1, Lane::metadata));
-    const auto chosen = copies.choose<SnapshotTable>(0, session.geometry(), file);
-    if (chosen)
-      co_return StoredTable{chosen->page, copies.are_equal(0), root.page.origin, root.page.size,
-                            root.page.write_count};
+    auto chosen = copies.choose<SnapshotTable>(0, session.geometry(), file);
+    if (chosen) {
+      const bool was_pending = chosen->page.decide_by(root.page.size);
+      co_return StoredTable{chosen->page, copies.are_equal(0) && !was_pending, root.page.origin,
+                            root.page.size, root.page.write_count};
+    }
     CO_TRY(co_await read_file(session, file));  // or its blocks are another file's by now
     if (is_last) co_return fail(chosen.error());
   }
 }
 
 Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file) {
-  if (!context.keeps_snapshots || !context.session.has(Feature::snapshots)) co_return ok();
+  if (!context.keeps_snapshots) co_return ok();
   const Result<SnapshotTable> table = co_await read_snapshot_table(context.session, file);
   if (failed_with(table, Code::damaged) || failed_with(table, Code::stale)) co_return ok();
   CO_TRY(table);
@@ -303,6 +327,12 @@ Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file) {
 
 Status check_room_for_a_snapshot(Content& file, const std::string& name) {
   return check_may_take(file, name);
+}
+
+Error cut_off_in_doubt() {
+  return {Code::io,
+          "the command was cut off, and may have taken effect. Something has changed since, so it "
+          "was not repeated; look, and run it again if need be"};
 }
 
 Error no_such_snapshot(std::string_view name) {

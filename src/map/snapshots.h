@@ -15,6 +15,10 @@ struct SnapshotOptions {
   SnapshotIdentity identity;                   // 0 draws one for each file
   std::function<std::string(FileId)> name_of;  // for messages
   std::function<Status(FileId)> may_take;      // asked with the table's turn, just before the cut
+  // For a repetition: the sum of the roots' counts before the first attempt.
+  std::optional<uint32_t> past_requests{};
+  // Makes an identity of those random bits, as the file is cut.
+  std::function<SnapshotIdentity(FileId, uint64_t)> identify{};
 };
 
 // Settles a write of the table that may have landed. A new snapshot is undone. Any other change is
@@ -49,7 +53,7 @@ Task<Status> roll_back(Content& file, std::string name, RequestId request = {},
 
 struct StoredTable {
   SnapshotTable table;
-  bool are_copies_equal = true;
+  bool are_copies_equal = true;  // and have no pending snapshot
   // The rest is the root's.
   CloneOrigin origin{};
   uint64_t size = 0, write_count = 0;
@@ -61,6 +65,8 @@ Task<Result<SnapshotTable>> read_snapshot_table(HostSession& session, FileId fil
 // For deleting or replacing the file. A damaged one can always go.
 Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file);
 Error no_such_snapshot(std::string_view name);
+// For a repetition that cannot show that it would be the first to take effect.
+Error cut_off_in_doubt();
 // With the table's turn.
 Status check_room_for_a_snapshot(Content& file, const std::string& name);
 

@@ -17,6 +17,7 @@ class Unpublished {
   void add(std::span<const JournalRecord> records);  // in the journal's order
 
   std::optional<uint64_t> size() const { return size_; }
+  void forget_size() { size_.reset(); }
   // The entry at `logical`, where the disk has `published`.
   MapEntry over(LogicalBlock logical, MapEntry published) const;
   WideEntry over(Plane plane, LogicalBlock logical, WideEntry published) const;

@@ -6,6 +6,7 @@
 #include "claim/claim.h"
 #include "layout/snapshot_request.h"
 #include "mend/table_page.h"
+#include "names/note_dates.h"
 
 namespace atsfs::mend {
 namespace {
@@ -19,13 +20,13 @@ bool has_room(XattrRecord record, const FileNote& note) {
   return fits_in_sector(record);
 }
 
+}  // namespace
+
 // A long name leaves less than that free.
 bool can_take(XattrRecord record, const FileNote& note) {
   erase_note(record, note.kind);
   return record.xattrs.empty() || has_room(record, note);
 }
-
-}  // namespace
 
 void Copyist::note_change(Sector address) {
   const Geometry& geometry = session_.geometry();
@@ -48,11 +49,15 @@ void Copyist::review(Extent extent) {
 Copyist::Gist Copyist::gist_of(FileIndex index) const {
   Gist gist;
   const auto* inode = recollection_.inode(session_.geometry().inode(index));
-  if (!inode || !inode->record.linked) return gist;
+  if (!inode) return gist;
+  // A deleted file stays for as long as it has clones.
+  if (!inode->record.linked && !recollection_.has_a_map(session_.geometry().lease(index)))
+    return gist;
   if (recollection_.lacks_rights(session_.geometry().inode(index))) return gist;
   Stamped<InodeRecord> timeless = *inode;
   InodeRecord& record = timeless.record;
-  record.accessed = record.changed = record.modified = record.modified_basis = {};
+  if (!record.is_time_set()) record.modified = record.modified_basis = {};
+  record.changed = {};
   gist.of_inode = note_of(timeless).copy;
   const auto* lease = recollection_.lease(session_.geometry().lease(index));
   if (lease && lease->record.generation == record.generation) {
@@ -62,6 +67,16 @@ Copyist::Gist Copyist::gist_of(FileIndex index) const {
   return gist;
 }
 
+bool Copyist::is_in_scope(FileIndex index) const {
+  return scope_ >= (index == root_directory.index ? Scope::all : Scope::all_but_the_root);
+}
+
+// For a file that this host has not seen since it heard of the upgrade.
+Task<> Copyist::read_and_copy(FileIndex index) {
+  Claim<InodeRecord> inode(session_, session_.geometry().inode(index), Lane::background);
+  if (co_await inode.load()) co_await try_to_copy(index);
+}
+
 Task<> Copyist::catch_up() {
   const auto permit = co_await one_at_a_time_.acquire();
   if (!session_.has(Feature::dated_rights) || !guard("records_are_copied_to_the_lun")) co_return;
@@ -69,10 +84,40 @@ Task<> Copyist::catch_up() {
   for (const FileIndex index : std::exchange(due_, {})) {
     co_await group.wait_until_fewer_than(files_at_once);
     const auto copied = copied_.find(index);
-    if (gist_of(index) != (copied == copied_.end() ? Gist{} : copied->second))
+    if (!is_in_scope(index)) {
+      due_.insert(index);
+    } else if (recollection_.lacks_rights(session_.geometry().inode(index))) {
+      group.spawn(read_and_copy(index));
+    } else if (gist_of(index) != (copied == copied_.end() ? Gist{} : copied->second)) {
       group.spawn(try_to_copy(index));
+    }
   }
   (void)co_await group.join();
+}
+
+// If it fails, the file is still due.
+Task<> Copyist::copy_now(FileIndex index) {
+  if (!is_in_scope(index) || !guard("records_are_copied_to_the_lun")) co_return;
+  if (const Gist gist = gist_of(index); gist != Gist{})
+    (void)co_await copy(index, gist, Lane::metadata);
+}
+
+Task<Status> Copyist::copy_lease_now(FileId file) {
+  const auto* lease = recollection_.lease(session_.geometry().lease(file.index));
+  if (!lease || lease->record.generation != file.generation ||
+      !guard("records_are_copied_to_the_lun"))
+    co_return ok();
+  co_return co_await keep(file, note_of(*lease), Lane::metadata);
+}
+
+Task<Status> Copyist::read_and_copy_lease(FileId file) {
+  const Geometry& geometry = session_.geometry();
+  const Sector address = geometry.lease(file.index);
+  CO_ASSIGN(const Bytes bytes, co_await session_.read_table(address, 1, Lane::metadata));
+  const auto lease = decode<LeaseRecord>(bytes, geometry, address);
+  if (!lease) co_return fail(Code::io, "its lease cannot be read");
+  if (lease->record.generation != file.generation) co_return ok();
+  co_return co_await keep(file, note_of(*lease), Lane::metadata);
 }
 
 // Lasting damage is left to the next review.
@@ -80,33 +125,43 @@ Task<> Copyist::try_to_copy(FileIndex index) {
   const Gist gist = gist_of(index);
   copied_.erase(index);
   if (gist == Gist{}) co_return;
-  const Status status = co_await copy(index, gist);
+  const Status status = co_await copy(index, gist, Lane::background);
   if (status) copied_[index] = gist;
   if (!status && !failed_with(status, Code::damaged)) due_.insert(index);
 }
 
-Task<Status> Copyist::copy(FileIndex index, Gist gist) {
+Task<Status> Copyist::copy(FileIndex index, Gist gist, Lane lane) {
   const Stamped<InodeRecord>& inode = *recollection_.inode(session_.geometry().inode(index));
   const auto* lease = recollection_.lease(session_.geometry().lease(index));
   const FileId file{index, inode.record.generation};
   std::vector<FileNote> notes{note_of(inode)};
   if (!gist.of_lease.empty()) notes.push_back(note_of(*lease));
-  // It may have been protected before the volume had dates.
-  if (gist.is_protected) notes.push_back({NoteKind::date_of_protection, lease->stamp.version});
-  for (const FileNote& note : notes) CO_TRY(co_await keep(file, note));
+  if (gist.is_protected) CO_TRY(co_await date_protection(file, lane));
+  for (const FileNote& note : notes) CO_TRY(co_await keep(file, note, lane));
   co_return ok();
 }
 
-Task<Status> Copyist::keep(FileId file, FileNote note) {
+// It may have been protected before the volume had dates. This comes before the copy of the inode,
+// so a file with that and no date is not protected. A peer may end the protection at any moment.
+Task<Status> Copyist::date_protection(FileId file, Lane lane) {
+  Claim<LeaseRecord> lease(session_, session_.geometry().lease(file.index), lane);
+  CO_TRY(co_await lease.load());
+  if (!lease->is_protected) co_return ok();
+  CO_TRY(co_await keep(file, {NoteKind::date_of_protection, lease.version()}, lane));
+  CO_TRY(co_await lease.load());
+  if (lease->is_protected) co_return ok();
+  co_return co_await erase_dates(session_, file, NoteKind::date_of_protection, lease.version());
+}
+
+Task<Status> Copyist::keep(FileId file, FileNote note, Lane lane) {
   const Geometry& geometry = session_.geometry();
   const Sector first = geometry.xattrs(file.index);
-  CO_ASSIGN(const Bytes table,
-            co_await session_.read_table(first, xattr_sectors_per_file, Lane::background));
+  CO_ASSIGN(const Bytes table, co_await session_.read_table(first, xattr_sectors_per_file, lane));
   std::deque<Claim<XattrRecord>> places;  // that of an older note comes first
   FileNote latest;
   uint64_t outdated_before = 0;
   for (uint32_t step = 0; step < xattr_sectors_per_file; ++step) {
-    Claim<XattrRecord> place(session_, first + step, Lane::background);
+    Claim<XattrRecord> place(session_, first + step, lane);
     CO_TRY(place.adopt(sector_at(table, step)));
     const XattrRecord its = place->generation == file.generation ? place.record() : XattrRecord{};
     const FileNote found = find_note(its, note.kind);

@@ -5,9 +5,13 @@
 #include <ranges>
 
 #include "base/hooks.h"
+#include "check/reading/catalog.h"
 #include "claim/fencing.h"
+#include "cluster/former_hosts.h"
 #include "layout/unused.h"
+#include "mend/map_mirrors.h"
 #include "mend/recount.h"
+#include "mend/signs_of_life.h"
 
 namespace atsfs::mend {
 namespace {
@@ -17,7 +21,8 @@ constexpr size_t max_pending = 64;
 constexpr int beats_until_lasting = 2;  // for which a page must have been unreadable
 // One host reads all tables of the largest volume in about an hour and a half.
 constexpr uint64_t sectors_per_piece = 256 * KiB / sector_bytes;
-constexpr Duration rest_before_patrol = 10min, pause_between_pieces = 4s;
+constexpr Duration rest_before_patrol = 10min, pause_between_pieces = 4s,
+                   pause_between_maps = 500ms;
 
 // Every table of one-sector records but the slots, which each heartbeat reads.
 std::vector<Extent> pieces_of_tables(const Geometry& geometry) {
@@ -71,18 +76,23 @@ Task<Status> rebuild(Kind kind, Job job, RollCall& roll_call) {
 
 }  // namespace
 
-Mender::Mender(ImageContext& context, Takeovers& takeovers)
+Mender::Mender(ImageContext& context, Images& images, Takeovers& takeovers)
     : context_(context),
+      images_(images),
       session_(context.session),
       recollection_(session_),
       roll_call_(session_, context.registry, context.heartbeat, takeovers, context.journal,
                  recollection_),
       one_at_a_time_(session_.runtime()),
       reported_(session_.runtime()),
-      news_(session_.runtime()) {}
+      news_(session_.runtime()),
+      regions_mended_(session_.runtime()) {}
 
-bool Mender::is_on() const {
-  return session_.damage_watch() && session_.self() && session_.has(Feature::mending) &&
+bool Mender::is_on() const { return session_.damage_watch() && may_peers_mend(); }
+
+// Once this host has gone, if it does not mend.
+bool Mender::may_peers_mend() const {
+  return session_.self() && session_.has(Feature::mending) &&
          session_.fencing().keeps_a_reservation();
 }
 
@@ -93,6 +103,9 @@ void Mender::start() {
   session_.background().spawn(watch_slots());
   session_.background().spawn(keep_copies());
   session_.background().spawn(patrol());
+  session_.background().spawn(patrol_maps(Maps::written_here));
+  session_.background().spawn(patrol_maps(Maps::unwritten));
+  session_.background().spawn(show_life());
   session_.background().spawn(recount_when_due());
 }
 
@@ -123,9 +136,11 @@ Task<bool> Mender::await_news(Sector address, Duration deadline) {
 
 // A host whose own slot is unreadable can call nobody, and holds back all but the control lane. Its
 // next heartbeat replaces the zeros, as do those of its neighbours. But a neighbour that is paused
-// is fenced by them, so a fault that only this host has gets a grace to pass.
+// is fenced by them, so a fault that only this host has gets a grace to pass, and longer if another
+// host shows that its heartbeats succeed.
 Task<> Mender::watch_slots() {
   const Geometry& geometry = session_.geometry();
+  LifeWatch others(session_, context_.registry);
   for (int beats_lost = 0; co_await context_.heartbeat.next_tick();) {
     if (!is_on()) continue;
     for (const Peer& peer : context_.registry.peers()) {
@@ -135,7 +150,11 @@ Task<> Mender::watch_slots() {
     const int64_t lasting = guard("unreadable_slots_get_a_grace")
                                 ? session_.superblock().grace() / session_.beat_interval()
                                 : beats_until_lasting;
-    if (beats_lost < lasting) continue;
+    if (beats_lost <= 0) others.forget();
+    if (beats_lost > 0) co_await others.look();
+    const bool is_left_alone =
+        context_.heartbeat.age() > session_.superblock().stale_window + session_.patience();
+    if (beats_lost < lasting || (others.has_seen_life() && !is_left_alone)) continue;
     beats_lost = 0;
     const Sector own = geometry.slot(session_.self().slot);
     const auto page = co_await TablePage::read(session_, page_of(own), Lane::control);
@@ -149,8 +168,15 @@ Task<> Mender::watch_slots() {
     context_.heartbeat.announce_soon();
     // If that has not helped, the peers need the page left alone to take this host over.
     const auto after = co_await TablePage::read(session_, page_of(own), Lane::control);
-    if (zeroed && after && is_unreadable(after->at(own)))
+    if (zeroed && after && is_unreadable(after->at(own)) && guard("futile_zeros_are_not_repeated"))
       beats_lost = -int(session_.patience() / session_.beat_interval());
+  }
+}
+
+Task<> Mender::show_life() {
+  while (co_await context_.heartbeat.next_tick()) {
+    if (is_on() && context_.heartbeat.age() <= session_.beat_interval())
+      co_await give_sign_of_life_if_due(session_, context_.registry);
   }
 }
 
@@ -175,27 +201,83 @@ Task<> Mender::keep_copies() {
 
 Task<> Mender::leave_copies() {
   if (!is_on() || !session_.has(Feature::dated_rights)) co_return;
-  if (!has_copied_all_) has_copied_all_ = (co_await copy_all_unless_done()).has_value();
+  if (copyist_.scope() != Copyist::Scope::all) (void)co_await copy_all_unless_done();
   co_await copyist_.catch_up();
+}
+
+Task<> Mender::leave_copy_of(FileId file) {
+  if (!is_on() || !session_.has(Feature::dated_rights) || !guard("answer_waits_for_its_copy"))
+    co_return;
+  if (copyist_.scope() == Copyist::Scope::nothing) (void)co_await look_for_the_last_copy();
+  co_await copyist_.copy_now(file.index);
+}
+
+// For every host. Then no mender rebuilds the file's lease, so that needs no copy.
+bool Mender::are_notes_lost(FileId file) const {
+  const auto failure = failures_.find(page_of(session_.geometry().xattrs(file.index)));
+  return failure != failures_.end() && !failure->second.may_pass &&
+         !context_.has_passed(failure->second.last_deadline);
+}
+
+Task<Status> Mender::require_sound_notes(FileId file) {
+  if (!is_on() || !session_.has(Feature::dated_rights)) co_return ok();
+  const Geometry& geometry = session_.geometry();
+  const Sector first = geometry.xattrs(file.index);
+  Bytes notes(xattr_sectors_per_file * sector_bytes);
+  const Status read = co_await read_records(session_, first, notes);
+  if (!failed_with(read, Code::io)) co_return read;
+  if (are_notes_lost(file)) co_return ok();
+  co_return fail(Code::io, "its extended attributes cannot be read; check this host's paths");
+}
+
+Task<Status> Mender::leave_copy_of_lease(FileId file) {
+  if (!may_peers_mend() || !session_.has(Feature::dated_rights) ||
+      !guard("answer_waits_for_its_copy"))
+    co_return ok();
+  if (!is_on()) {
+    if (!guard("every_host_copies_a_handoff")) co_return ok();
+    co_return co_await copyist_.read_and_copy_lease(file);
+  }
+  co_await leave_copy_of(file);
+  const Status copied = co_await copyist_.copy_lease_now(file);
+  co_return are_notes_lost(file) ? ok() : copied;
 }
 
 // An upgraded volume has no copies. The root directory gets its own last, which shows that
 // all have one. The patrol makes up for any that this misses.
-Task<Status> Mender::copy_all_unless_done() {
+Task<Status> Mender::look_for_the_last_copy() {
   const Geometry& geometry = session_.geometry();
   const Sector notes = geometry.xattrs(root_directory.index);
   CO_ASSIGN(const Bytes table,
             co_await session_.read_table(notes, xattr_sectors_per_file, Lane::background));
   for (uint32_t step = 0; step < xattr_sectors_per_file; ++step) {
     const auto found = decode<XattrRecord>(sector_at(table, step), geometry, notes + step);
-    if (!found || find_note(found->record, NoteKind::copy_of_inode).version != 0) co_return ok();
+    if (!found || find_note(found->record, NoteKind::copy_of_inode).version != 0)
+      copyist_.widen_to(Copyist::Scope::all);
   }
+  co_return ok();
+}
+
+// A host that has not heard of the upgrade changes rights with no date, so a copy could be outdated
+// with nothing to show it.
+Task<Status> Mender::copy_all_unless_done() {
+  CO_TRY(co_await look_for_the_last_copy());
+  auto has_not_heard = [&](const Peer& peer) {
+    return peer.slot != session_.self().slot && !peer.record.is_reusable() &&
+           !peer.record.features_in_use.has(Feature::dated_rights);
+  };
+  if (copyist_.scope() == Copyist::Scope::all ||
+      std::ranges::any_of(context_.registry.peers(), has_not_heard))
+    co_return ok();
+  copyist_.widen_to(Copyist::Scope::all_but_the_root);
+  const Geometry& geometry = session_.geometry();
   const std::vector<Extent> pieces = pieces_of_tables(geometry);
   for (const Extent& piece : pieces | std::views::reverse) {
     if (kind_at(geometry, piece.first) != Kind::files) continue;
     CO_TRY(co_await find_damage(piece));
     co_await copyist_.catch_up();
   }
+  copyist_.widen_to(Copyist::Scope::all);
   co_return ok();
 }
 
@@ -212,6 +294,51 @@ Task<> Mender::patrol() {
   }
 }
 
+// The janitor's round can take hours, so the files that it writes do not wait for that.
+Task<> Mender::patrol_maps(Maps which) {
+  while (co_await session_.sleep(rest_before_patrol)) {
+    if (!is_on() || (which == Maps::unwritten && !context_.registry.is_janitor())) continue;
+    std::vector<std::string> done;
+    (void)co_await mend_maps(which, done);
+  }
+}
+
+Task<Result<std::vector<FileId>>> Mender::files_with(Maps which, const check::Reader& reader) {
+  std::vector<FileId> files;
+  if (which == Maps::written_here) {
+    for (const auto& [file, image] : images_.all()) {
+      if (image->is_writer()) files.push_back(file);
+    }
+    co_return files;
+  }
+  CO_ASSIGN(const auto catalog, co_await check::Catalog::read(reader));
+  for (const auto& [index, file] : catalog.files()) {
+    if (!file.has_root() || file.is_damaged()) continue;
+    const Incarnation writer = file.lease->record.writer;
+    if (context_.registry.has_ended(writer) || (which == Maps::both && writer == session_.self()))
+      files.push_back(catalog.id_of(index));
+  }
+  co_return files;
+}
+
+Task<Status> Mender::mend_maps(Maps which, std::vector<std::string>& done) {
+  CO_ASSIGN(const auto reader, co_await check::Reader::open(session_.runtime(), session_.device()));
+  if (reader.geometry().volume_id != session_.geometry().volume_id)
+    co_return fail(more_is_damaged());
+  CO_ASSIGN(const auto files, co_await files_with(which, reader));
+  for (const FileId file : files) {
+    const Status mended = session_.watch(co_await mend_mirrors(images_, reader, file, done));
+    if (failed_with(mended, Code::fenced)) co_return mended;
+    if (!mended && !failed_with(mended, Code::stale)) {
+      done.push_back(
+          fmt::format("cannot mend the map of file {}: {}", file.index, mended.error().message));
+      spdlog::warn("{}", done.back());
+    }
+    if (which != Maps::both) CO_TRY(co_await session_.sleep(pause_between_maps));
+  }
+  co_return ok();
+}
+
 // A mended slot's journal is replayed first, since until then its records may count twice.
 Task<> Mender::recount_when_due() {
   auto is_being_fenced = [](const Peer& peer) { return peer.record.state == SlotState::fencing; };
@@ -221,7 +348,7 @@ Task<> Mender::recount_when_due() {
     is_recount_due_ = false;
     if (co_await recount_used_space(session_, context_.registry)) continue;
     is_recount_due_ = true;
-    (void)co_await session_.sleep(session_.superblock().grace());
+    (void)co_await session_.wait(regions_mended_, session_.superblock().grace());
   }
 }
 
@@ -310,6 +437,12 @@ Task<Status> Mender::attempt(Sector page, Loss loss, std::vector<std::string>& d
   if (rebuilt)
     said.insert(said.begin(), fmt::format("mended the {} at sector {}", name_of(kind), page));
   is_recount_due_ |= kind == Kind::slots;
+  if (rebuilt && kind == Kind::regions) regions_mended_.notify_all();
+  if (kind == Kind::xattrs) {  // the copies of its files have gone with it
+    const Geometry& geometry = session_.geometry();
+    const FileIndex first{uint32_t((page - geometry.xattr_table) / xattr_sectors_per_file)};
+    (void)co_await find_damage({geometry.lease(first), 2 * page_sectors / xattr_sectors_per_file});
+  }
   for (const std::string& line : said) spdlog::warn("{}", line);
   std::ranges::move(said, std::back_inserter(done));
   co_return session_.watch(rebuilt);
@@ -368,7 +501,12 @@ Task<Result<std::vector<std::string>>> Mender::mend_all() {
       if (!mended) done.push_back(mended.error().message);
     }
   }
-  (void)co_await recount_used_space(session_, context_.registry);
+  if (const Status mended = co_await mend_former_hosts(session_); !mended)
+    done.push_back("cannot mend the table of former hosts: " + mended.error().message);
+  if (const Status mended = co_await mend_maps(Maps::both, done); !mended)
+    done.push_back("cannot look at the maps: " + mended.error().message);
+  CO_TRY(session_.alive());
+  if (!co_await recount_used_space(session_, context_.registry)) is_recount_due_ = true;
   co_await copyist_.catch_up();
   co_return done;
 }

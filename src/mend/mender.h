@@ -15,6 +15,7 @@
 
 #include "base/semaphore.h"
 #include "claim/damage_watch.h"
+#include "image/images.h"
 #include "mend/copyist.h"
 #include "mend/rebuild.h"
 #include "mend/roll_call.h"
@@ -23,12 +24,17 @@ namespace atsfs::mend {
 
 class Mender final : public DamageWatch {
  public:
-  Mender(ImageContext& context, Takeovers& takeovers);
+  Mender(ImageContext& context, Images& images, Takeovers& takeovers);
 
   void start();           // before the host joins, since its predecessor's replay may need it
   Task<> leave_copies();  // once it has given everything back
+  Task<> leave_copy_of(FileId file);  // after a change that no other record would bear out
+  // Before and after a handoff, which must outlast both this host and the lease.
+  Task<Status> require_sound_notes(FileId file);
+  Task<Status> leave_copy_of_lease(FileId file);
 
-  // For an operator: looks at every table, and mends at a loss if it must. Says what it has done.
+  // For an operator: looks at every table and map, and mends at a loss if it must. Says what it has
+  // done.
   Task<Result<std::vector<std::string>>> mend_all();
 
   uint64_t begin(Sector address, std::span<const uint8_t> desired) override {
@@ -47,12 +53,25 @@ class Mender final : public DamageWatch {
   Duration deadline() const override { return context_.deadline(3 * session_.patience()); }
 
  private:
+  enum class Maps {
+    written_here,
+    unwritten,
+    both
+  };  // the last is for an operator, and is not paced
+
   bool is_on() const;
+  bool may_peers_mend() const;
+  bool are_notes_lost(FileId file) const;
   void enqueue(Sector address);
   Task<> watch_slots();
+  Task<> show_life();
   Task<> keep_copies();
+  Task<Status> look_for_the_last_copy();
   Task<Status> copy_all_unless_done();
   Task<> patrol();
+  Task<> patrol_maps(Maps which);
+  Task<Result<std::vector<FileId>>> files_with(Maps which, const check::Reader& reader);
+  Task<Status> mend_maps(Maps which, std::vector<std::string>& done);
   Task<Result<std::set<Sector>>> find_damage(Extent extent);
   Task<> recount_when_due();
   Task<> work();
@@ -62,6 +81,7 @@ class Mender final : public DamageWatch {
   Task<Status> make_readable(const check::Reader& reader, const TablePage& found, Loss loss);
 
   ImageContext& context_;
+  Images& images_;
   HostSession& session_;
   Recollection recollection_;
   Copyist copyist_{session_, recollection_};
@@ -74,9 +94,9 @@ class Mender final : public DamageWatch {
     std::string message;
   };
   std::map<Sector, Failure> failures_;
-  bool is_recount_due_ = false, has_copied_all_ = false;
+  bool is_recount_due_ = false;
   Semaphore one_at_a_time_;
-  Signal reported_, news_;
+  Signal reported_, news_, regions_mended_;
 };
 
 }  // namespace atsfs::mend

@@ -5,7 +5,9 @@
 #include "check/reading/name_index.h"
 #include "layout/file_notes.h"
 #include "layout/set_aside.h"
+#include "layout/snapshot_request.h"
 #include "lease/successor.h"
+#include "mend/copyist.h"
 #include "mend/file_verdict.h"
 #include "mend/rebuild.h"
 #include "names/name_locks.h"
@@ -109,6 +111,7 @@ class Notes {
     for (const auto& found : xattrs) {
       if (found) notes.records_.push_back(found->record);
     }
+    notes.for_requests_ = xattr_address(reader.geometry(), index, request_xattr) - its_xattrs.first;
     co_return notes;
   }
 
@@ -124,8 +127,21 @@ class Notes {
     return note;
   }
 
+  // Whether the attributes have kept a copy of that lease out, or have pushed it out.
+  bool crowd_out(const LeaseRecord& lease) const {
+    if (latest(NoteKind::copy_of_lease, lease.generation).version != 0) return false;
+    const FileNote note = note_of(Stamped<LeaseRecord>{lease, {}});
+    for (size_t step = 0; step < records_.size(); ++step) {
+      const bool fits =
+          records_[step].generation != lease.generation || can_take(records_[step], note);
+      if (fits && step != for_requests_) return false;
+    }
+    return true;
+  }
+
  private:
   std::vector<XattrRecord> records_;
+  size_t for_requests_ = 0;  // no copy goes there
 };
 
 // `known` is the latest copy, with the hosts that hold it.
@@ -137,19 +153,37 @@ Task<Status> rebuild_lease(Job job, const FileEvidence& evidence, const Notes& n
       notes.latest(NoteKind::date_of_protection, lease.generation).version;
   const bool is_being_written = lease.writer && !lease.background;
   // Only an `unprotect` lets a later tenure write. A `protect` after that has a later date.
+  const bool was_written = evidence.root && evidence.root->file.generation == lease.generation &&
+                           evidence.root->last_writers_tenure > known.record.tenure;
+  // The inode of a protected file is copied only after its date.
+  const bool has_lost_its_date =
+      protected_since == 0 && notes.latest(NoteKind::copy_of_inode, lease.generation).version != 0;
   const bool was_unprotected = job.reader.superblock().features.has(Feature::dated_rights) &&
-                               evidence.root &&
-                               evidence.root->file.generation == lease.generation &&
-                               evidence.root->last_writers_tenure > known.record.tenure;
+                               (was_written || has_lost_its_date);
   const bool is_remembered =
       known.record.is_protected && known.record.generation == lease.generation && !was_unprotected;
   lease.is_protected =
       lease.in_use && !is_being_written && (protected_since > known.stamp.version || is_remembered);
   // Nobody knows when the writer went.
   if (lease.awaits_release && !lease.writer) keep_for_successor(lease, successor_wait, job.context);
+  // A host that has gone since may have protected it, or have handed it off. A handoff that is
+  // known keeps third hosts out by itself, and its guest must go on.
+  const Features features = job.reader.superblock().features;
+  const bool is_an_image = inode && inode->linked && inode->kind == FileKind::regular;
+  const bool is_unknown = is_an_image && lease.in_use && !is_being_written && !lease.is_protected &&
+                          !successor_of(lease, job.context) && features.has(Feature::policies) &&
+                          (!features.has(Feature::dated_rights) || notes.crowd_out(lease)) &&
+                          guard("unknown_lease_admits_no_writer");
+  lease.is_protected |= is_unknown;
   const uint64_t version = std::max(
       {known.stamp.version, protected_since, notes.latest(NoteKind::copy_of_lease).version});
   CO_TRY(co_await job.drafts.finish(job.geometry().lease(evidence.index), lease, version));
+  if (is_unknown) {
+    job.losses.push_back(
+        fmt::format("file {} ({:?}) may have been protected or handed off, so it is protected now: "
+                    "'atsfs unprotect' ends that",
+                    evidence.index, inode->name));
+  }
   if (lease.in_use && (lease.tidy_due || (inode && !inode->linked)))
     job.context.tidy_queue.add({evidence.index, lease.generation});
   co_return ok();

@@ -4,6 +4,7 @@
 #include "check/repair/salvage.h"
 #include "mend/rebuild.h"
 #include "mend/slot_verdict.h"
+#include "mend/used_space.h"
 
 namespace atsfs::mend {
 namespace {
@@ -35,6 +36,32 @@ Task<Result<uint32_t>> last_ended_in(const check::Reader& reader, SlotIndex slot
   co_return last;
 }
 
+// For each slot, the latest life that a lease, a lock, a name or a region names.
+Task<Result<std::map<SlotIndex, uint32_t>>> find_last_claimants(const check::Reader& reader) {
+  const Geometry& geometry = reader.geometry();
+  std::map<SlotIndex, uint32_t> last;
+  auto note = [&](Incarnation life) { last[life.slot] = std::max(last[life.slot], life.number); };
+  const check::Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
+    auto as = [&]<typename R>(R none) {
+      if (magic_of(bytes) != R::magic) return none;
+      const auto found = decode<R>(bytes, geometry, address);
+      return found ? found->record : none;
+    };
+    const LeaseRecord lease = as(LeaseRecord{});
+    note(lease.writer);
+    note(lease.successor);
+    note(as(RegionRecord{}).owner);
+    std::ranges::for_each(as(LockRecord{}).hosts, note);
+    std::ranges::for_each(as(BucketRecord{}).entries, note, &NameEntry::holder);
+  };
+  const std::array tables{Extent{geometry.file_table, 2 * uint64_t(geometry.files)},
+                          Extent{geometry.directory_table, geometry.files},
+                          Extent{geometry.name_table, geometry.name_buckets()},
+                          check::all_regions(geometry)};
+  for (const Extent& table : tables) CO_TRY(co_await reader.scan(table, visit));
+  co_return last;
+}
+
 }  // namespace
 
 // A host that lives writes its slot again within a grace, and a joiner finds one. Whoever has a key
@@ -59,7 +86,9 @@ Task<Status> shut_out_the_owners(Job job) {
 }
 
 Task<Status> rebuild_slots(Job job) {
+  CO_ASSIGN(auto claimants, co_await find_last_claimants(job.reader));
   CO_TRY(co_await job.drafts.load());
+  std::map<SlotIndex, SlotRecord> verdicts;
   for (Sector address : job.drafts.addresses()) {
     const SlotIndex slot{uint16_t(address - job.geometry().slot_table)};
     if (slot == job.session().self().slot) continue;  // the next heartbeat writes it
@@ -74,6 +103,7 @@ Task<Status> rebuild_slots(Job job) {
       co_return fail(Code::not_ready, "its host is restarting");
     SlotEvidence evidence;
     if (copy.stamp.version != 0) evidence.copy = copy.record;
+    if (guard("claims_show_an_unseen_life")) evidence.last_claimant = claimants[slot];
     CO_ASSIGN(evidence.last_ended, co_await last_ended_in(job.reader, slot));
     if (slot.value < job.geometry().host_slots) {
       CO_ASSIGN(const auto run, co_await check::find_last_run(job.reader, slot));
@@ -81,8 +111,19 @@ Task<Status> rebuild_slots(Job job) {
       evidence.start_of_its_run = run.start;
     }
     SlotRecord next = slot_after(evidence);
+    // It could not have been mounted otherwise, and a host that seems to lack one keeps others out.
+    if (!next.is_reusable() && guard("unknown_host_knew_the_features"))
+      next.known_features = next.known_features | job.session().features();
     next.is_forgotten |= next.name.empty() && job.session().has(Feature::policies);
-    CO_TRY(co_await job.drafts.finish(address, next, copy.stamp.version));
+    verdicts[slot] = next;
+  }
+  // If it cannot be counted, the slots matter more, and it is left to recount_used_space().
+  if (!verdicts.empty() && guard("mended_slot_gets_the_lost_share"))
+    (void)co_await restore_lost_share(job.reader, job.context.registry, verdicts);
+  for (const auto& [slot, next] : verdicts) {
+    const Sector address = job.geometry().slot(slot);
+    const uint64_t version = job.drafts.at<SlotRecord>(address).stamp.version;
+    CO_TRY(co_await job.drafts.finish(address, next, version));
   }
   co_return co_await job.context.registry.refresh_all();
 }

@@ -142,8 +142,13 @@ void Recollection::note_copy(Sector address, std::span<const uint8_t> bytes) {
   auto lease = decode<LeaseRecord>(bytes, geometry, address);
   if (!lease) return;
   const LeaseRecord& record = lease->record;
-  if (record.is_protected || record.successor || record.good.front() != Ticket{} ||
-      leases_.contains(address))
+  if (record.in_use && record.has_root) {
+    with_maps_.insert(address);
+  } else {
+    with_maps_.erase(address);
+  }
+  if (record.is_protected || record.damaged || record.successor ||
+      record.good.front() != Ticket{} || leases_.contains(address))
     keep_later(leases_[address], {without_holders(record), lease->stamp});
 }
 

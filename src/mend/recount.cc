@@ -21,11 +21,16 @@ Task<Status> recount_used_space(HostSession& session, Registry& registry) {
   CO_ASSIGN(const auto again, session.watch(co_await check::find_miscount(reader)));
   if (!missing || missing != again || !slot->is_reusable()) co_return not_now;
 
-  SlotRecord next = slot.record();
-  next.bulletin.used_at_tail = next.bulletin.used =
-      int64_t(uint64_t(next.bulletin.used) + *missing);
-  CO_ASSIGN(const bool won, co_await slot.try_write(next));
-  if (!won) co_return not_now;
+  // A sweeper may have written the slot meanwhile, which changes no count.
+  const SlotRecord before = slot.record();
+  const auto used = int64_t(uint64_t(before.bulletin.used) + *missing);
+  CO_TRY(co_await slot.update([&](SlotRecord& next) {
+    if (next.number != before.number || next.bulletin.used != before.bulletin.used)
+      return Decision::leave;
+    next.bulletin.used_at_tail = next.bulletin.used = used;
+    return Decision::write;
+  }));
+  if (slot->number != before.number || slot->bulletin.used != used) co_return not_now;
   spdlog::warn("corrected the count of used space by {} blocks", *missing);
   co_return co_await registry.learn_from(slot);
 }

@@ -80,7 +80,15 @@ Task<Result<MendingAnswer>> RollCall::answer(MendingCall call) {
     co_return given;
   }
 
+  // This life may yet inherit its locks, and the caller has to wait for its end anyway.
+  auto is_an_earlier_life = [&](const Peer& peer) {
+    const SlotRecord& own = registry_.peer(session_.self().slot).record;
+    return own.is_joining && peer.record.key != own.key && !peer.record.is_reusable() &&
+           peer.record.name == own.name && peer.record.machine_id == own.machine_id;
+  };
   auto is_still = [&] {
+    if (kind == Kind::directories && std::ranges::any_of(registry_.peers(), is_an_earlier_life))
+      return false;
     if (kind != Kind::slots)
       return recollection_.is_quiet(page) || !guard("answer_outwaits_claims");
     for (uint32_t index = 0; index < page_sectors; ++index) {
@@ -116,6 +124,7 @@ void RollCall::hang_up() {
 }
 
 Task<Status> RollCall::look_again(Duration deadline) {
+  if (session_.self() != caller_) co_return fail(disturbed());
   if (heartbeat_.healthy_time() > deadline)
     co_return fail(Code::not_ready, "some host does not answer; see 'atsfs status'");
   CO_TRY(co_await session_.sleep(session_.beat_interval() / looks_per_beat));
@@ -124,6 +133,7 @@ Task<Status> RollCall::look_again(Duration deadline) {
 }
 
 Task<Status> RollCall::take_turn(Sector page) {
+  caller_ = session_.self();
   const MendingCall call = new_call(page, false);
   const Duration deadline = heartbeat_.healthy_time() + 2 * session_.patience();
   auto is_at_it = [&](const Peer& peer) {

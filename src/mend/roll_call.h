@@ -57,6 +57,7 @@ class RollCall {
   Journal& journal_;
   const Recollection& recollection_;
   std::set<Incarnation> heard_;  // or about to be shut out, since the last call with drafts
+  Incarnation caller_;           // a joiner leaves its call behind in a rescue slot
   Signal wake_;
 };
 

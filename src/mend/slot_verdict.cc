@@ -12,7 +12,8 @@ constexpr uint64_t unseen_beats = uint64_t(1) << 32;
 
 SlotRecord slot_after(const SlotEvidence& evidence) {
   const uint32_t seen = evidence.copy ? evidence.copy->number : 0;
-  const uint32_t last = std::max({seen, evidence.last_in_journal, evidence.last_ended});
+  const uint32_t last =
+      std::max({seen, evidence.last_in_journal, evidence.last_ended, evidence.last_claimant});
   SlotRecord slot = evidence.copy.value_or(SlotRecord{});
   const bool is_of_the_last_life = evidence.copy && seen == last;
   const bool is_free = is_of_the_last_life && slot.is_reusable();
@@ -39,6 +40,11 @@ SlotRecord slot_after(const SlotEvidence& evidence) {
   if (evidence.last_in_journal == last)
     slot.bulletin.journal_tail = std::max(slot.bulletin.journal_tail, evidence.start_of_its_run);
   return slot;
+}
+
+bool seems_newly_mended(const SlotRecord& slot) {
+  return (slot.number >= unseen_lives || slot.beats >= unseen_beats) &&
+         (slot.sweep_due || slot.state == SlotState::fencing);
 }
 
 }  // namespace atsfs::mend

@@ -12,9 +12,12 @@ struct SlotEvidence {
   uint32_t last_in_journal = 0;    // the latest life that has a page in the ring
   Sequence start_of_its_run;       // from which that life's pages are unbroken
   uint32_t last_ended = 0;         // by the events
+  uint32_t last_claimant = 0;      // the latest life that another record names
 };
 
 // `fencing` if a journal is left to replay, and otherwise free.
 SlotRecord slot_after(const SlotEvidence& evidence);
+// Whether that may be a slot_after() which has not been swept yet.
+bool seems_newly_mended(const SlotRecord& slot);
 
 }  // namespace atsfs::mend

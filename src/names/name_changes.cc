@@ -1,6 +1,7 @@
 #include "names/name_changes.h"
 
 #include "claim/claim.h"
+#include "lease/lasting_holds.h"
 #include "map/snapshots.h"
 #include "names/attributes.h"
 
@@ -14,16 +15,53 @@ constexpr Duration wait_for_a_guests_end = 2s, look_for_a_guests_end = 20ms;
 bool is_used_by_a_guest(const User& user) {
   const Token& token = user.token;
   const bool is_a_guest = runs_a_guest(token.program) || token.guest.credential.is_a_guests();
-  // One that has arrived paused takes no lease until it runs.
-  const bool needs_it = token.needs_lease() || token.guest.awaits_its_first_hold();
-  return is_a_guest && needs_it && !user.is_suspended;
+  // One that has arrived paused takes no lease until it runs. The lock record has its other files.
+  if (is_arriving(token) && (token.is_open_for_writing || token.guest.credential.names_a_hold()))
+    return true;
+  return is_a_guest && token.needs_lease() && !user.is_suspended;
+}
+
+// QEMU unlinks a temporary overlay once it has opened that.
+Task<Status> check_no_guest_awaits_it(Image& image, const Caller& caller) {
+  ImageContext& context = image.context();
+  const bool is_its_own = std::ranges::any_of(image.users(), [&](const User& user) {
+    return is_arriving(user.token) && caller.is_process(user.token.process.id);
+  });
+  const Incarnation except = is_its_own ? context.session.self() : Incarnation{};
+  CO_ASSIGN(const std::string host,
+            co_await find_host_with(arrival_byte, context, image.id(), except));
+  if (host.empty()) co_return ok();
+  co_return fail(Code::busy, "a guest on {} is waiting to run with this file; end it first", host);
+}
+
+// It looks before the lease, since taking that can cost such a guest its ticket, and again after
+// it, since the release that it has waited for may have been a switchover. A damaged record does
+// not keep a file that no guest has left.
+Task<Status> hold_unless_a_guest_awaits_it(Handle& outgoing, const Caller& caller) {
+  Image& image = outgoing.image();
+  const Status unused = co_await check_no_guest_awaits_it(image, caller);
+  if (!failed_with(unused, Code::damaged)) CO_TRY(unused);
+  CO_TRY(co_await image.hold_for_removal(outgoing.user(), FileKind::regular));
+  if (image.lease_holder().lease().record().good.front() == Ticket{}) co_return ok();
+  co_return co_await check_no_guest_awaits_it(image, caller);
+}
+
+// Its lease keeps other hosts from deleting a running guest's file, but not its own.
+Status check_no_guest_uses_it(Image& image, const Caller& caller) {
+  const auto guest = std::ranges::find_if(image.users(), is_used_by_a_guest);
+  // QEMU unlinks a temporary overlay once it has opened that.
+  if (guest == image.users().end() || caller.is_process(guest->token.process.id) ||
+      !guard("running_guests_file_is_not_removed"))
+    return ok();
+  return fail(Code::busy, "a guest on this host, process {}, is using this file; end it first",
+              guest->token.process.id);
 }
 
 // The lease keeps only other hosts from taking one.
 Task<Status> keep_snapshots_away(ImageContext& context, Handle& outgoing) {
   const std::shared_ptr<Content> content = outgoing.image().content();
-  if (context.keeps_snapshots && guard("removal_and_snapshot_exclude_each_other")) {
-    outgoing.user().is_removing = true;
+  outgoing.user().is_removing = guard("removal_and_snapshot_exclude_each_other");
+  if (context.keeps_snapshots && outgoing.user().is_removing) {
     const Semaphore::Permit after_any_that_has_begun =
         co_await content->map()->epochs().take_turn();
   }
@@ -127,7 +165,7 @@ NameChanges::Outcome NameChanges::try_rename(Attempt& attempt, FileId from_direc
     if (move.mode == RenameMode::no_replace) co_return fail(name_is_taken());
     co_return Tried::done;
   }
-  if (session_.has(Feature::policies) && move.kind == FileKind::regular) {
+  if (move.kind == FileKind::regular) {
     const Result<FileRecords> records = co_await read_file(session_, move.file);
     if (records && records->lease.is_protected) co_return fail(file_is_protected());
   }
@@ -243,8 +281,11 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
   // Before the lease too, since taking that costs a fenced guest its resume.
   if (kind == FileKind::regular) CO_TRY(co_await check_loses_no_snapshot(context_, named.id));
   attempt.outgoing = std::make_unique<Handle>(images_.get(named.id));
-  Status status =
-      co_await attempt.outgoing->image().hold_for_removal(attempt.outgoing->user(), kind);
+  Handle& outgoing = *attempt.outgoing;
+  Task<Status> holding = kind == FileKind::regular
+                             ? hold_unless_a_guest_awaits_it(outgoing, caller)
+                             : outgoing.image().hold_for_removal(outgoing.user(), kind);
+  Status status = co_await holding;
   // Whoever has taken the name first keeps the lease for as long as it has the file open.
   if (failed_with(status, Code::busy)) {
     const Name name = index_.name_of(named.inode.parent, named.inode.name);
@@ -252,6 +293,9 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     if (!owner || owner->id != named.id) co_return false;
   }
   if (status && kind == FileKind::directory) status = co_await rules_.check_empty(named.id);
+  // One may have been resumed or started meanwhile. There is no wait from here to `is_removing`.
+  if (status && kind == FileKind::regular)
+    status = check_no_guest_uses_it(outgoing.image(), caller);
   if (status && kind == FileKind::regular)
     status = co_await keep_snapshots_away(context_, *attempt.outgoing);
   if (failed_with(status, Code::stale)) co_return false;
@@ -259,19 +303,12 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
   co_return true;
 }
 
-// Its lease keeps other hosts from deleting a running guest's file, but not its own.
 Task<Status> NameChanges::outwait_guests(FileId file, const Caller& caller) {
   const std::shared_ptr<Image> image = images_.find(file);
-  if (!image || !guard("running_guests_file_is_not_removed")) co_return ok();
+  if (!image) co_return ok();
   for (const Duration deadline = context_.deadline(wait_for_a_guests_end);;) {
-    const auto guest = std::ranges::find_if(image->users(), is_used_by_a_guest);
-    // QEMU unlinks a temporary overlay once it has opened that.
-    if (guest == image->users().end() || caller.is_process(guest->token.process.id)) co_return ok();
-    if (context_.has_passed(deadline)) {
-      co_return fail(Code::busy,
-                     "a guest on this host, process {}, is using this file; end it first",
-                     guest->token.process.id);
-    }
+    const Status unused = check_no_guest_uses_it(*image, caller);
+    if (unused || context_.has_passed(deadline)) co_return unused;
     CO_TRY(co_await session_.sleep(look_for_a_guests_end));
   }
 }

@@ -18,6 +18,12 @@ bool background_gives_way(const Registry& registry, Incarnation holder) {
   return registry.is_past_its_grace(registry.peer(holder.slot)) && guard("sweep_gives_way");
 }
 
+// A lock that could not be given up is still there once the damage has been mended.
+bool may_be_mended(const HostSession& session, const Status& unlocked) {
+  return failed_with(unlocked, Code::damaged) && session.damage_watch() &&
+         guard("unlock_of_a_name_outlasts_damage");
+}
+
 }  // namespace
 
 NameLocks::NameLocks(ImageContext& context, NameIndex& index)
@@ -94,6 +100,7 @@ Task<Result<NameEntry>> NameLocks::lock_on_disk(Name name, FileIndex incoming, F
 Task<Status> NameLocks::unlock(Name name) {
   Status status = co_await unlock_on_disk(name);
   end_lock(name, status);
+  if (may_be_mended(session_, status)) doubts_.add(name);
   co_return status;
 }
 
@@ -114,7 +121,9 @@ Task<Status> NameLocks::unlock_if_left_locked(Name name) {
   reached("name_left_locked");
   while (is_locked_here(name)) CO_TRY(co_await session_.wait(unlocked_));
   locked_here_.try_emplace(name);
-  co_return co_await unlock(name);
+  Status status = co_await unlock(name);
+  if (may_be_mended(session_, status)) status.error().code = Code::io;  // so it is tried again
+  co_return status;
 }
 
 Task<Status> NameLocks::unlock_on_disk(Name name) {

@@ -40,7 +40,11 @@ class WaryPath final : public Path {
       if (reply.outcome != Outcome::reservation_conflict) co_return reply;
       if (trial_.runtime.now() < asked + good_for) break;
     }
-    co_return co_await path_->execute(command);
+    // It may yet wait in its session. A format outwaits twice `good_for`.
+    const Instant deadline = trial_.runtime.now() + good_for;
+    Command timely = command;
+    if (scsi::changes_state(command)) timely.send_by = &deadline;
+    co_return co_await path_->execute(timely);
   }
 
  private:

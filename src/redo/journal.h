@@ -83,6 +83,7 @@ class Journal {
     Sequence first;
     Bytes bytes;
     bool has_a_written_copy = false;
+    std::array<bool, 2> is_failing{};  // by copy
   };
 
   using Attempt = Number<struct JournalAttemptTag, uint64_t>;
@@ -105,7 +106,8 @@ class Journal {
   void send_batch(Sequence first, uint32_t count);
   Task<> send_copy(std::shared_ptr<Batch> batch, int copy);
   void note_written(Sequence first, uint32_t count);
-  Task<Status> write_copy(Sequence first, int copy, const Bytes& bytes);
+  Task<Status> write_copy(Batch& batch, int copy);
+  Task<Status> do_without_copy(const Batch& batch, int copy);
 
   HostSession& session_;
   Heartbeat& heartbeat_;

@@ -19,6 +19,10 @@ std::span<const uint8_t> page_at(std::span<const uint8_t> run, uint32_t index) {
   return is_unreadable(bytes) ? std::span<const uint8_t>() : bytes;
 }
 
+Error unreadable_journal() {
+  return {Code::io, "the array cannot read the journal of this file's writer"};
+}
+
 }  // namespace
 
 Task<Result<Peer>> glance_at(HostSession& session, Registry& registry, Incarnation writer) {
@@ -60,7 +64,11 @@ Task<Result<std::optional<PeerJournal::Records>>> PeerJournal::read_on() {
   // Pages are overwritten only below the tail, so a gap that it has not passed is the real end.
   const Sequence tail = slot.record.bulletin.journal_tail;
   if (scanned && tail <= scanned->gap) {
+    if (scanned->is_gap_in_one_copy && scanned->gap < slot.record.bulletin.lone_end &&
+        guard("reader_heeds_lone_pages"))
+      co_return fail(unreadable_journal());
     next_ = scanned->gap;
+    last_resize_ = scanned->last_resize;
     co_return std::move(scanned->records);
   }
   if (!lap_end_) lap_end_ = tail + session_.geometry().journal_capacity;
@@ -70,7 +78,7 @@ Task<Result<std::optional<PeerJournal::Records>>> PeerJournal::read_on() {
 
 Task<Result<PeerJournal::Scanned>> PeerJournal::scan() const {
   const Geometry& geometry = session_.geometry();
-  Scanned scanned{.gap = next_};
+  Scanned scanned{.gap = next_, .last_resize = last_resize_};
   // One copy is enough, until it lacks a page. Neither is read twice: what both have lacked was not
   // acknowledged before we began, and to ask again would be to chase a busy writer.
   for (uint32_t stride = first_read_pages; scanned.gap - next_ < geometry.journal_capacity;) {
@@ -89,16 +97,16 @@ Task<Result<PeerJournal::Scanned>> PeerJournal::scan() const {
         copies[1] = page_at(other, step);
         found = look_up_journal_page(copies, geometry, writer_, scanned.gap);
       }
-      if (found.is_unknown && !found.is_unacknowledged) {
-        co_return fail(Code::io, "the array cannot read the journal of this file's writer");
-      }
+      if (found.is_unknown && !found.is_unacknowledged) co_return fail(unreadable_journal());
+      scanned.is_gap_in_one_copy = found.is_unknown;
       CO_ASSIGN(const auto page, std::move(found.page));
       if (!page) co_return scanned;
-      ++scanned.gap;
       for (const JournalRecord& record : page->records) {
-        if (record.file == file_ && record.file_tenure == tenure_)
-          scanned.records.push_back(record);
+        if (record.file != file_ || record.file_tenure != tenure_) continue;
+        scanned.records.push_back(record);
+        if (record.change == Change::resize) scanned.last_resize = scanned.gap;
       }
+      ++scanned.gap;
     }
   }
   co_return scanned;

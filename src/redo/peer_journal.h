@@ -7,6 +7,7 @@
 #include "cluster/registry.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/pages.h"
 
 namespace atsfs {
 
@@ -26,11 +27,15 @@ class PeerJournal {
   bool is_open() const { return bool(writer_); }
   // The map on the disk has all that was acknowledged before the first read_on().
   bool is_overtaken() const { return !is_open() || (lap_end_ && next_ >= *lap_end_); }
+  bool is_last_resize_in(const RootPage& root) const {
+    return root.applied_tenure == tenure_ && last_resize_ < root.applied_sequence;
+  }
 
  private:
   struct Scanned {
     Records records;
-    Sequence gap;
+    Sequence gap, last_resize;
+    bool is_gap_in_one_copy = false;  // the other could not be read
   };
 
   Task<Result<Scanned>> scan() const;
@@ -40,7 +45,7 @@ class PeerJournal {
   const FileIndex file_;
   const Tenure tenure_;
   Incarnation writer_;
-  Sequence next_;
+  Sequence next_, last_resize_;
   std::optional<Sequence> lap_end_;  // a journal's length beyond the first tail that was seen
 };
 

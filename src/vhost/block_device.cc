@@ -32,15 +32,21 @@ std::optional<Operation> operation_of(Kind kind) {
   }
 }
 
+// Only the daemon has an fd proxy. The program of a unit test could not act as a ring proxy.
+bool may_start_a_process(const BackgroundCloser* closer) {
+  return closer && closer->fd_proxy() && guard("core_touches_nothing_of_a_guests");
+}
+
 }  // namespace
 
-BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool)
-    : loop(event_loop), disk(served), workers(pool) {}
-
-ThreadId BlockDevice::choose_station() {
-  const bool needs_one = workers && guard("core_touches_nothing_of_a_guests");
-  return needs_one ? workers->next_in_turn() : the_core;
-}
+BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool,
+                         const std::shared_ptr<BackgroundCloser>& closer)
+    : loop(event_loop),
+      disk(served),
+      workers(pool),
+      first_station(pool && guard("core_touches_nothing_of_a_guests") ? pool->next_in_turn()
+                                                                      : the_core),
+      rings(loop_of(first_station), may_start_a_process(closer.get()) ? closer : nullptr) {}
 
 EventLoop& BlockDevice::loop_of(ThreadId thread) const {
   return thread == the_core ? loop : workers->loop(thread);

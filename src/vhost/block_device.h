@@ -7,7 +7,7 @@
 #include "base/event_loop.h"
 #include "base/signal.h"
 #include "guest/worker_pool.h"
-#include "vhost/block_request.h"
+#include "vhost/ring_proxy.h"
 
 namespace atsfs::vhost {
 
@@ -19,12 +19,9 @@ class BlockDevice final : private FrontEnd {
     leaving,   // the daemon is stopping: a request that fails is left for the next daemon
   };
 
-  // With no pool, which is for tests, its queues stay on the core.
-  BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool);
-
-  // A guest's page can block whoever touches it, and so can its eventfd. The core has the heartbeat
-  // to keep, so this names a worker, and only that one may touch either for a queue.
-  ThreadId choose_station();
+  // With no pool, which is for tests, its queues stay on the core. `closer` is that of its socket.
+  BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool,
+              const std::shared_ptr<BackgroundCloser>& closer);
 
   void learn_size() { size_ = disk.size(); }
 
@@ -41,12 +38,17 @@ class BlockDevice final : private FrontEnd {
   Phase phase() const { return phase_; }
   // Logs, but not so often that a guest could fill the log.
   void complain(std::string_view event, const Error& error);
+  bool is_logging() const { return features & feature_log_all; }
   bool has_feature(int number) const { return features & bit(number); }
 
   EventLoop& loop;
   Disk& disk;
   WorkerPool* const workers;
-  GuestMemory memory;
+  // Where its queues start. A guest's eventfd can block whoever touches it, and the core has the
+  // heartbeat to keep, so this is a worker.
+  const ThreadId first_station;
+  RingProxy rings;
+  bool has_log = false;
   uint64_t features = 0;
   bool claimed = false;              // no request is taken until it is
   std::atomic<bool> jammed = false;  // its QEMU made an interrupt block, and gets no more

@@ -3,6 +3,8 @@
 #include <poll.h>
 
 #include "base/hooks.h"
+#include "machine/cgroups.h"
+#include "machine/process.h"
 
 namespace atsfs::vhost {
 namespace {
@@ -13,7 +15,7 @@ constexpr uint64_t offered_protocol_features = protocol_many_queues | protocol_s
 constexpr Duration claim_retry_interval = 20ms;
 constexpr Duration closer_interval = 5ms;
 constexpr Duration fragment_interval = 20ms, repeats_interval = 1ms;
-constexpr Duration penalty_for_jamming = 2s;
+constexpr Duration penalty_for_jamming = 2s, gap_between_proxies = 1s;
 constexpr Duration announcement_interval = 500ms;
 
 Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_kind)() const) {
@@ -49,27 +51,46 @@ std::optional<uint32_t> only_ring_of(const Message& message) {
 
 Connection::Connection(EventLoop& loop, Disk& disk, Descriptor socket,
                        std::unique_ptr<KeptConnection> kept, WorkerPool* workers)
-    : device_(loop, disk, workers), closer_(socket.closer()), kept_(std::move(kept)) {
+    : device_(loop, disk, workers, socket.closer()),
+      closer_(socket.closer()),
+      kept_(std::move(kept)) {
   std::ignore = adopt(socket_, std::move(socket));  // a failure looks like a hang-up
 }
 
 Task<> Connection::run() {
   Status status = co_await carry_on();
   if (status) status = co_await converse();
+  auto wants_another_proxy = [this] {
+    return device_.rings.has_failed() && is_connected() &&
+           device_.phase() != BlockDevice::Phase::leaving;
+  };
+  const bool has_lost_its_proxy = wants_another_proxy();
   if (!status && !failed_with(status, Code::not_found)) {
-    device_.complain("closing the connection", status.error());
+    device_.complain(has_lost_its_proxy ? "the guest is waiting" : "closing the connection",
+                     status.error());
   }
-  kept_->abandon();
+  if (!has_lost_its_proxy) kept_->abandon();
+  device_.rings.lose_patience();
   co_await keep_queues_at_home();
   // QEMU must not see us go while we may still write to the guest's memory.
   co_await stop(started_queues());
   co_await claiming_.wait_until_fewer_than(1);
+  if (has_lost_its_proxy) {
+    co_await device_.loop.sleep(device_.jammed ? penalty_for_jamming : gap_between_proxies);
+    if (wants_another_proxy() && kept_->rewind()) co_return;
+    kept_->abandon();
+  }
   // Its switchover may come before the next daemon does.
   if (device_.phase() == BlockDevice::Phase::leaving) co_await settle(/*migrating=*/false);
   ATSFS_ASSERT(started_queues().empty());
   close_socket();
   // Or it could come straight back, and hold the event loop again.
   if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
+}
+
+std::optional<Connection::Remains> Connection::take_remains() {
+  if (!socket_.is_open()) return std::nullopt;
+  return Remains{Descriptor(socket_.release(), closer_), std::move(kept_)};
 }
 
 Task<> Connection::keep_queues_at_home() {
@@ -89,7 +110,13 @@ bool Connection::is_connected() {
   return socket_.is_open() && poll(&event, 1, 0) == 0;
 }
 
+void Connection::look_after_proxy() {
+  if (!is_connected()) device_.rings.lose_patience();
+  if (socket_.is_open() && !device_.rings.check_is_alive()) socket_.cancel();
+}
+
 void Connection::leave() {
+  device_.rings.lose_patience();
   device_.set_phase(BlockDevice::Phase::leaving);
   if (socket_.is_open()) socket_.cancel();
 }
@@ -125,6 +152,7 @@ Task<Status> Connection::converse() {
   MessageReader reader(closer_);
   let_queues_go();
   while (device_.phase() != BlockDevice::Phase::leaving) {
+    CO_TRY(device_.rings.check_is_alive());
     if (closer_ && closer_->is_full()) {
       // Or a front end that has gone would keep its image.
       if (!is_connected()) break;
@@ -166,6 +194,7 @@ Task<Status> Connection::deal_with(Message& message) {
     CO_ASSIGN(Reply reply, co_await handle(copy));
     // A request may have been left unanswered, which a reply to a stop would deny.
     if (device_.phase() == BlockDevice::Phase::leaving) co_return ok();
+    CO_TRY(device_.rings.check_is_alive());
     kept_->note(message);
     co_await kept_->save();
     if (!reply && message.header.flags & flag_wants_acknowledgement) {
@@ -185,6 +214,31 @@ Task<Status> Connection::deal_with(Message& message) {
 
 Task<Result<Connection::Reply>> Connection::handle(Message& message) {
   switch (message.header.verb) {
+    case Verb::set_owner:  // it comes before a migration's downtime
+      CO_TRY(co_await put_proxy_beside_qemu());
+      co_return Reply();
+    case Verb::set_features:
+      device_.features = message.as<uint64_t>();
+      CO_TRY(co_await device_.rings.call(
+          device_.loop, {.kind = RingCall::Kind::set_logging, .is_logging = device_.is_logging()}));
+      device_.changed.notify_all();
+      co_return Reply();
+    case Verb::set_log_base: {
+      CO_ASSIGN(const Descriptor file, take_descriptor(message, &Descriptor::is_memory));
+      const RingCall call{.kind = RingCall::Kind::set_log, .window = message.as<FileWindow>()};
+      CO_TRY(co_await device_.rings.call(device_.loop, call, {}, {&file, 1}));
+      device_.has_log = true;
+      device_.changed.notify_all();
+      co_return Message::of(Verb::set_log_base, uint64_t(0));
+    }
+    case Verb::set_inflight:
+      CO_TRY(co_await set_inflight_area(message));
+      co_return Reply();
+    case Verb::set_ring_address: {
+      CO_ASSIGN(Queue * ring, queue(message.as<RingNumber>().ring & ring_index_mask));
+      CO_TRY(co_await ring->set_addresses(message.as<RingAddresses>()));
+      co_return Reply();
+    }
     case Verb::set_memory_table:
       CO_TRY(co_await set_memory_table(message));
       co_return Reply();
@@ -217,27 +271,12 @@ Result<Connection::Reply> Connection::handle_at_once(Message& message) {
       return get_config(message.as<ConfigWindow>());
     case Verb::get_inflight:
       return make_inflight_area(message.as<InflightDescription>());
-    case Verb::set_owner:
     case Verb::set_protocol_features:  // each of them shows in the messages that follow
       return Reply();
-    case Verb::set_features:
-      device_.features = message.as<uint64_t>();
-      device_.memory.set_logging(device_.features & feature_log_all);
-      device_.changed.notify_all();
-      return Reply();
-    case Verb::set_log_base: {
-      ASSIGN(Descriptor file, take_descriptor(message, &Descriptor::is_memory));
-      TRY(device_.memory.set_log(file, message.as<FileWindow>()));
-      device_.changed.notify_all();
-      return Message::of(verb, uint64_t(0));
-    }
     case Verb::set_back_channel: {
       ASSIGN(back_channel_, take_descriptor(message, &Descriptor::is_socket));
       return Reply();
     }
-    case Verb::set_inflight:
-      TRY(set_inflight_area(message));
-      return Reply();
     default:
       TRY(configure_ring(message));
       return Reply();
@@ -253,9 +292,6 @@ Status Connection::configure_ring(Message& message) {
       return ok();
     case Verb::set_ring_base:
       ring->setup.next_available = number;
-      return ok();
-    case Verb::set_ring_address:
-      ring->set_addresses(message.as<RingAddresses>());
       return ok();
     case Verb::set_ring_enable:
       ring->set_enabled(number != 0);
@@ -280,7 +316,7 @@ Task<Status> Connection::set_call(Message& message) {
 
 Result<Queue*> Connection::queue(uint32_t index) {
   if (index >= max_queues) return fail(Code::invalid, "a disk has at most {} queues", max_queues);
-  return &queues_.try_emplace(index, device_).first->second;
+  return &queues_.try_emplace(index, device_, index).first->second;
 }
 
 std::vector<Queue*> Connection::started_queues() {
@@ -291,12 +327,31 @@ std::vector<Queue*> Connection::started_queues() {
   return started;
 }
 
+// A page that the guest has never touched is charged to the cgroup of whoever does so first.
+Task<Status> Connection::put_proxy_beside_qemu() {
+  if (std::exchange(is_proxy_placed_, true)) co_return ok();
+  const int socket = socket_.native_handle();
+  const ucred peer = peer_credentials(socket);
+  // A program of root's may connect for a QEMU, and then end.
+  const bool must_join = peer.pid != 0 && !(peer.uid == 0 && has_peer_ended(socket)) &&
+                         can_join_cgroups() && guard("qemu_pays_for_its_ring_proxy");
+  const RingCall call{.kind = RingCall::Kind::join_cgroup, .qemu = must_join ? peer.pid : 0};
+  const Result<RingReply> joined = co_await device_.rings.call(device_.loop, call);
+  if (peer.uid == 0) co_return ok();
+  if (must_join && has_peer_ended(socket))
+    co_return fail(Code::denied, "the process that connected has ended; let QEMU itself connect");
+  CO_TRY(joined);
+  co_return ok();
+}
+
 // Running requests point into the old table, so the rings stop for the change.
 Task<Status> Connection::set_memory_table(Message& message) {
+  CO_TRY(co_await put_proxy_beside_qemu());
   std::vector<Queue*> started = started_queues();
   co_await stop(started);
   ATSFS_ASSERT(started_queues().empty());
-  CO_TRY(device_.memory.set_table(message.as<MemoryTable>(), message.descriptors));
+  const RingCall call{.kind = RingCall::Kind::set_table, .table = message.as<MemoryTable>()};
+  CO_TRY(co_await device_.rings.call(device_.loop, call, {}, message.descriptors));
   for (Queue* ring : started) CO_TRY(co_await start(*ring));
   co_return ok();
 }
@@ -308,9 +363,6 @@ Task<Status> Connection::start_ring(Message& message) {
   co_await stop({ring});
   CO_TRY(ring->set_kick(std::move(kick)));
   ring->setup.event_index = device_.has_feature(VIRTIO_RING_F_EVENT_IDX);
-  bool has_table =
-      inflight_area_ && InflightTable::bytes_for(index + 1) <= inflight_area_->bytes().size();
-  ring->setup.inflight = has_table ? &InflightTable::within(*inflight_area_, index) : nullptr;
   co_return co_await start(*ring);
 }
 
@@ -331,8 +383,8 @@ Task<> Connection::claim_disk() {
   while (!started_queues().empty()) {
     RingMark rings;
     for (Queue* ring : started_queues()) rings = std::max(rings, ring->mark_at_start());
-    device_.claimed = co_await device_.disk.try_claim(device_.loop.now() - since, rings,
-                                                      device_.memory.is_logging());
+    device_.claimed =
+        co_await device_.disk.try_claim(device_.loop.now() - since, rings, device_.is_logging());
     if (device_.claimed) break;
     co_await device_.loop.sleep(claim_retry_interval);
   }
@@ -354,8 +406,9 @@ Task<Result<Connection::Reply>> Connection::stop_ring(uint32_t index) {
   if (guard("repeats_come_before_a_stop"))
     co_await take_repeats(*ring, kept_->state.rings[index].is_enabled);
   co_await stop({ring});
+  CO_TRY(device_.rings.check_is_alive());  // or nobody knows where the ring has stopped
   kept_->note_stop(index, ring->setup.next_available);
-  bool migrating = device_.memory.is_logging() || !guard("paused_guest_keeps_lease");
+  bool migrating = device_.is_logging() || !guard("paused_guest_keeps_lease");
   if (started_queues().empty()) co_await settle(migrating);
   co_return Message::of(Verb::get_ring_base, RingNumber{index, ring->setup.next_available});
 }
@@ -388,6 +441,7 @@ Task<> Connection::settle(bool migrating) {
     }
     if (ticket) {
       for (Queue* ring : rings) co_await ring->mark_as_settled(*ticket);
+      device_.disk.note_settled_rings();
     }
   }
   kept_->note_settled();
@@ -426,15 +480,16 @@ Result<Connection::Reply> Connection::make_inflight_area(InflightDescription des
   return reply;
 }
 
-Status Connection::set_inflight_area(Message& message) {
+Task<Status> Connection::set_inflight_area(Message& message) {
   FileWindow window = message.as<InflightDescription>().window;
   if (!started_queues().empty() || window.offset != 0 ||
       window.bytes > InflightTable::bytes_for(max_queues)) {
-    return fail(Code::invalid, "an inflight area that we did not make, or while rings run");
+    co_return fail(Code::invalid, "an inflight area that we did not make, or while rings run");
   }
-  ASSIGN(Descriptor file, take_descriptor(message, &Descriptor::is_memory));
-  ASSIGN(inflight_area_, Mapping::map(file, window));
-  return ok();
+  CO_ASSIGN(const Descriptor file, take_descriptor(message, &Descriptor::is_memory));
+  const RingCall call{.kind = RingCall::Kind::set_inflight_area, .window = window};
+  CO_TRY(co_await device_.rings.call(device_.loop, call, {}, {&file, 1}));
+  co_return ok();
 }
 
 }  // namespace atsfs::vhost

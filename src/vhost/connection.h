@@ -17,13 +17,23 @@ class Connection {
              WorkerPool* workers = nullptr);
   ~Connection() { close_socket(); }
 
-  // Returns when the connection has ended and no request is running.
+  // What another Connection needs to go on unnoticed, as the next daemon's would.
+  struct Remains {
+    Descriptor socket;
+    std::unique_ptr<KeptConnection> kept;
+  };
+
+  // Returns when the connection has ended, or its ring proxy has, and no request is running.
   Task<> run();
+  // After that, if it was only the ring proxy.
+  std::optional<Remains> take_remains();
   bool is_connected();
   // Ends the connection in such a way that the guest can go on with the next daemon.
   void leave();
   // Tells the guest unless it has been shown the present size on this connection. Call it often.
   void announce_size();
+  // Ends the connection if its ring proxy has died, and a stuck proxy if QEMU has. Call it often.
+  void look_after_proxy();
 
  private:
   using Reply = std::optional<Message>;
@@ -41,6 +51,7 @@ class Connection {
   Result<Queue*> queue(uint32_t index);
   std::vector<Queue*> started_queues();
 
+  Task<Status> put_proxy_beside_qemu();
   Task<Status> set_memory_table(Message& message);
   Task<Status> start_ring(Message& message);
   Task<Result<Reply>> stop_ring(uint32_t index);
@@ -53,17 +64,17 @@ class Connection {
   Result<Reply> get_config(ConfigWindow window);
   Task<Status> set_config(ConfigWindow window);
   Result<Reply> make_inflight_area(InflightDescription description);
-  Status set_inflight_area(Message& message);
+  Task<Status> set_inflight_area(Message& message);
 
   BlockDevice device_;
   const std::shared_ptr<BackgroundCloser> closer_;
   asio::posix::stream_descriptor socket_{device_.loop.context()};
   std::unique_ptr<KeptConnection> kept_;
   Descriptor back_channel_;
+  bool is_proxy_placed_ = false;
   Instant next_announcement_;
   std::map<uint32_t, Queue> queues_;
   std::set<Queue*> unsettled_;  // started since the guest last stopped
-  std::unique_ptr<Mapping> inflight_area_;
   TaskGroup claiming_{device_.loop};
 };
 

@@ -12,8 +12,8 @@ namespace {
 
 constexpr uint64_t max_log_bytes = 8 * GiB;
 
-// So that one QEMU with many disks leaves address space for other guests. Twice what the host has,
-// since a guest may have room for memory that is plugged in later.
+// It bounds the page tables of a ring proxy. Twice what the host has, since a guest may have room
+// for memory that is plugged in later.
 uint64_t most_shared_bytes() {
   constexpr uint64_t on_any_host = 8 * TiB;
   struct sysinfo host{};

@@ -28,8 +28,6 @@ class GuestMemory {
 
   Status set_log(const Descriptor& file, FileWindow window);
   void set_logging(bool on) { logging_ = on; }
-  bool is_logging() const { return logging_; }
-  bool lacks_log() const { return logging_ && !log_; }
   // After the write, or QEMU might copy the page in between and think it clean.
   void log_write(GuestRange range) const {
     if (logging_ && log_) mark(range);

@@ -27,9 +27,15 @@ Result<std::unique_ptr<KeptConnection>> KeptConnection::inherit(
   socket = kept->claim(connection);
   if (!socket || !file) return fail(Code::not_found, "the keeper had no connection");
   ASSIGN(kept->state_file_, MemoryFile::inherit(FileDescriptor(file.release()), sizeof(Shared)));
-  kept->state = kept->shared().states.at(kept->shared().current);
-  ASSIGN(kept->story_, kept->retell());
+  TRY(kept->rewind());
   return kept;
+}
+
+Status KeptConnection::rewind() {
+  state = shared().states.at(shared().current);
+  replaced_.clear();
+  ASSIGN(story_, retell());
+  return ok();
 }
 
 KeptConnection::~KeptConnection() {

@@ -67,6 +67,8 @@ class KeptConnection {
   // The messages that would bring a new session to the inherited state, but for what the disk is
   // told.
   std::vector<Message> take_story() { return std::move(story_); }
+  // Goes back to the saved state, and has its story ready, as if it had been inherited.
+  Status rewind();
   // Adds a message that has been handled to `state`, and takes the descriptors that it needs.
   void note(Message& message);
   void note_stop(uint32_t ring, uint16_t base);

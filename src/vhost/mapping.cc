@@ -18,16 +18,8 @@ namespace {
 std::mutex mappings_mutex;
 std::vector<Mapping*> mappings;
 struct sigaction earlier_action;
-std::atomic<uint64_t> mapped_bytes = 0;
 
 }  // namespace
-
-Result<AddressSpace> take_address_space(uint64_t bytes) {
-  AddressSpace space(nullptr, [bytes](const void*) { mapped_bytes -= bytes; });
-  if ((mapped_bytes += bytes) <= address_space_for_guests) return space;
-  return fail(Code::too_large, "a host's exports may share {} of memory in all; give some a file",
-              format_size(address_space_for_guests));
-}
 
 Result<std::unique_ptr<Mapping>> Mapping::map(const Descriptor& file, FileWindow window) {
   if (!file.is_memory()) {
@@ -42,27 +34,16 @@ Result<std::unique_ptr<Mapping>> Mapping::map(const Descriptor& file, FileWindow
     return fail(Code::invalid, "a shared region lies outside its file");
   }
 
-  Descriptor kept(fcntl(file.number(), F_DUPFD_CLOEXEC, 0), file.closer());
-  if (!kept) return fail_with_errno(Code::io, "cannot keep a memory file");
   uint64_t length = round_up(window.offset + window.bytes, status.st_blksize);
-  ASSIGN(AddressSpace space, take_address_space(length));
   void* start =
       mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file.number(), 0);
   if (start == MAP_FAILED) return fail_with_errno(Code::io, "cannot map a memory file");
   madvise(start, length, MADV_DONTDUMP);
   munlock(start, length);  // only our own memory must stay in RAM
-  return std::unique_ptr<Mapping>(new Mapping(std::move(kept),
-                                              {static_cast<uint8_t*>(start), length},
-                                              status.st_blksize, window, std::move(space)));
+  return std::unique_ptr<Mapping>(new Mapping({static_cast<uint8_t*>(start), length}, window));
 }
 
-Mapping::Mapping(Descriptor file, std::span<uint8_t> whole, size_t page_bytes, FileWindow window,
-                 AddressSpace space)
-    : file_(std::move(file)),
-      page_bytes_(page_bytes),
-      whole_(whole),
-      window_(window),
-      space_(std::move(space)) {
+Mapping::Mapping(std::span<uint8_t> whole, FileWindow window) : whole_(whole), window_(window) {
   ATSFS_ASSERT(window.offset + window.bytes <= whole.size());
   static std::once_flag installed;
   std::call_once(installed, [] {
@@ -80,11 +61,7 @@ Mapping::~Mapping() {
     std::scoped_lock lock(mappings_mutex);
     ATSFS_ASSERT(std::erase(mappings, this) == 1);
   }
-  if (file_.closer()) {
-    file_.closer()->unmap(whole_.data(), whole_.size(), page_bytes_, std::move(space_));
-  } else {
-    munmap(whole_.data(), whole_.size());
-  }
+  munmap(whole_.data(), whole_.size());
 }
 
 void Mapping::on_bus_error(int signal, siginfo_t* information, void*) {

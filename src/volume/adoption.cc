@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
+#include "locks/roster.h"
 
 namespace atsfs {
 namespace {
 
 constexpr size_t parallel_claims = 256;
+constexpr int reads_until_damaged = 3, beats_until_damaged = 3;
 
 // A successor's time is counted in its own heartbeats.
 uint64_t carried_deadline(uint64_t deadline, const SlotRecord& from, const SlotRecord& to) {
@@ -40,9 +43,43 @@ Task<Status> pass_lease(ImageContext& context, FileId file, Incarnation from, In
   });
 }
 
-Task<Status> pass_locks(HostSession& session, FileId file, Incarnation from, Incarnation to) {
+// No mending ends before the last life has, so this life can still answer for that one's locks.
+void vouch_for_locks(HostSession& session, FileId file, const Holdings& held) {
+  Roster roster(LockRecord{});
+  roster.put({session.self(), held});
+  const std::optional<LockRecord> record = roster.to_record(file.generation);
+  if (!record || held.is_empty()) return;
+  const Sector address = session.geometry().directory(file.index);
+  SectorBytes bytes;
+  encode(*record, session.geometry(), address, {1, session.self()}, bytes);
+  DamageWatch& watch = *session.damage_watch();
+  watch.end(address, watch.begin(address, {}), bytes);
+}
+
+// Claim::load() would wait for the mending, which waits for this. False if it stays damaged.
+Task<Result<bool>> load_unless_damaged(HostSession& session, Claim<LockRecord>& record) {
+  const Instant deadline = session.runtime().now() + beats_until_damaged * session.beat_interval();
+  Backoff backoff(session, 1ms, 20ms);
+  for (int reads = 1;; ++reads) {
+    CO_ASSIGN(const Bytes bytes, co_await session.read_table(record.address(), 1, Lane::recovery));
+    if (record.adopt(bytes)) co_return true;
+    if (reads >= reads_until_damaged && session.runtime().now() > deadline) co_return false;
+    CO_TRY(co_await backoff.pause());
+  }
+}
+
+Task<Status> pass_locks(HostSession& session, FileId file, Holdings held, bool& is_damaged,
+                        Incarnation from, Incarnation to) {
   Claim<LockRecord> record(session, session.geometry().directory(file.index), Lane::recovery);
-  co_return co_await record.load_and_update([&](LockRecord& next) {
+  if (session.damage_watch()) {
+    CO_ASSIGN(const bool is_sound, co_await load_unless_damaged(session, record));
+    is_damaged = !is_sound;
+    if (is_damaged && to == session.self()) vouch_for_locks(session, file, held);
+    if (is_damaged) co_return ok();
+  } else {
+    CO_TRY(co_await record.load());
+  }
+  co_return co_await record.update([&](LockRecord& next) {
     const auto place = std::ranges::find(next.hosts, from);
     const bool passes = next.generation == file.generation && place != next.hosts.end() &&
                         std::ranges::count(next.hosts, to) == 0 && guard("locks_are_adopted");
@@ -87,10 +124,12 @@ Task<> Adoption::pass_claims(Incarnation from, Incarnation to) {
   if (has_joined_) co_return;
   const auto entry = passing_.enter();
   TaskGroup group(session_.runtime());
-  for (const auto& [file, held_file] : held_files_) {
+  for (auto& [file, held_file] : held_files_) {
     co_await group.wait_until_fewer_than(parallel_claims);
     group.spawn(pass_lease(context_, file, from, to));
-    if (held_file.locks) group.spawn(pass_locks(session_, file, from, to));
+    if (held_file.locks)
+      group.spawn(pass_locks(session_, file, held_file.locks->holdings_of(from),
+                             held_file.has_damaged_locks, from, to));
   }
   if (const Status passed = co_await group.join(); !passed) {
     spdlog::warn("cannot adopt all that the last mount held: {}", passed.error().message);
@@ -155,6 +194,9 @@ Task<Status> Adoption::finish_replacement(Image& image) {
 Task<> Adoption::take_up_locks(FileId file, HeldFile& held_file, bool keep) {
   ATSFS_ASSERT(passing_.is_empty());
   held_file.locks->pass_to(keep ? session_.self() : Incarnation{});
+  // Again, for a life that has come through a rescue slot.
+  if (held_file.has_damaged_locks)
+    vouch_for_locks(session_, file, held_file.locks->holdings_of(session_.self()));
   const std::shared_ptr<FileLocks> locks = locks_.of(file, held_file.locks);
   const bool are_recorded = co_await locks->adopt();
   held_file.adopted.locks = keep && are_recorded;

@@ -41,6 +41,7 @@ class Adoption {
     std::shared_ptr<ByteLocks> locks;  // only if it has any that belong in the record
     std::unique_ptr<Handle> handle;    // needs the lease, until the file's own handles do
     Adopted adopted;
+    bool has_damaged_locks = false;  // so they could not be passed on
   };
 
   Task<> take_up_lease(FileId file, HeldFile& held_file, bool keep);

@@ -36,7 +36,10 @@ Task<Status> check_can_go_on(ImageContext& context, JournalledMap& map, LogicalB
   CO_ASSIGN(const bool needs_a_block,
             co_await find_uncopied(context.session.runtime(), map, logical));
   if (!needs_a_block) co_return ok();
-  if (context.growth_gate) CO_TRY(co_await context.growth_gate->wait_for_room(map.root().file, 1));
+  if (context.growth_gate) {
+    const GrowthGate::Watch watch = co_await context.growth_gate->watch(map.root().file);
+    CO_TRY(co_await context.growth_gate->wait_for_room(map.root().file, 1));
+  }
   const Status fits = co_await make_room_for_snapshots(context, 1);
   co_return failed_with(fits, Code::not_ready) ? ok() : fits;
 }

@@ -22,6 +22,13 @@ std::optional<Duration> FormatMark::anothers_delay() const {
   return other ? std::optional(other->superblock.max_io_delay) : std::nullopt;
 }
 
+std::optional<Forerunners> FormatMark::anothers_forerunners() const {
+  const auto other = decode_superblock(found_, format_mark_address, Features{UINT32_MAX});
+  if (!other || forerunners_of(other->superblock) == Forerunners::older_versions)
+    return std::nullopt;
+  return forerunners_of(other->superblock);
+}
+
 Task<Result<bool>> FormatMark::swap(const SectorBytes& expected, const SectorBytes& desired) {
   CO_ASSIGN(const bool won, co_await session_.compare_and_write(format_mark_address, expected,
                                                                 desired, Lane::control));
@@ -32,7 +39,7 @@ Task<Result<bool>> FormatMark::swap(const SectorBytes& expected, const SectorByt
   co_return true;
 }
 
-Task<Result<bool>> FormatMark::set() {
+Task<Result<bool>> FormatMark::set(Forerunners forerunners) {
   if (is_unreadable(found_)) {  // it cannot be compared until a write has mended it
     const Bytes zeros(page_bytes);
     CO_TRY(co_await session_.write(format_mark_address, zeros, Lane::control));
@@ -40,6 +47,7 @@ Task<Result<bool>> FormatMark::set() {
   }
   Superblock mark = session_.superblock();
   mark.max_io_delay = std::max(mark.max_io_delay, anothers_delay().value_or(0s));
+  set_forerunners(mark, forerunners);
   encode(mark, session_.geometry(), format_mark_address, {1}, ours_);
   CO_ASSIGN(const bool is_set, co_await swap(found_, ours_));
   if (is_set && was_anothers() && mark.timed_fencing) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "claim/host_session.h"
+#include "layout/former_hosts.h"
 
 namespace atsfs {
 
@@ -16,9 +17,11 @@ class FormatMark {
 
   Task<Status> look();
   bool was_anothers() const { return anothers_delay().has_value(); }
+  // What that format had found, if it said. The records that showed it may be gone by now.
+  std::optional<Forerunners> anothers_forerunners() const;
 
   // False if the sector has changed since look(). With timed fencing, it outwaits another format.
-  Task<Result<bool>> set();
+  Task<Result<bool>> set(Forerunners forerunners);
   // Runs `writes`, and fences the session if the mark is lost meanwhile.
   Task<Status> hold_during(Task<Status> writes);
   // After set(), if nothing else has been written.

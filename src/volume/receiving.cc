@@ -6,13 +6,13 @@
 #include "map/draft.h"
 #include "map/headroom.h"
 #include "map/snapshots.h"
-#include "volume/rollback.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {
 namespace {
 
 constexpr size_t writes_at_once = 16;
+constexpr size_t room_for_the_past = 2 * max_past_requests;  // counted in branches
 // The kernel tells us of a close after it has returned.
 constexpr Duration wait_for_a_close = 2s, gap_between_looks = 20ms;
 
@@ -67,19 +67,31 @@ class Receiver {
   Task<Status> run() {
     CO_ASSIGN(const SnapshotTable table,
               co_await read_snapshot_table(context_.session, order_.image));
+    const Status status = co_await go_on_from(table);
+    const bool may_have_forgotten = !context_.session.has(Feature::clones) ||
+                                    table.past.size() == max_past_requests ||
+                                    !table.fits(room_for_the_past);
+    const bool may_have_been_made =
+        order_.is_repeated && (may_have_forgotten || table.find_past(order_.request));
+    if (status || !may_have_been_made || met_a_dry_pool(status)) co_return status;
+    co_return fail(status.error().code,
+                   "{}. An earlier attempt was cut off, and may have replaced the image",
+                   status.error().message);
+  }
+
+ private:
+  Task<Status> go_on_from(const SnapshotTable& table) {
     const auto made = std::ranges::find(table.snapshots, order_.request, &SnapshotRow::request);
-    if (made != table.snapshots.end()) co_return co_await finish_shrinking(*made);
-    const bool was_deleted_since = table.find_past(order_.request) != nullptr;
-    if (was_deleted_since && !check_is_held()) co_return fail(cut_off_in_doubt());
+    if (made != table.snapshots.end()) co_return co_await check_may_get_size(made->size);
+    if (table.find_past(order_.request)) co_return ok();
     CO_TRY(check_is_held());
     const Duration deadline = context_.deadline(wait_for_a_close);
     while (!check_is_alone() && !context_.has_passed(deadline))
       CO_TRY(co_await context_.session.sleep(gap_between_looks));
     CO_TRY(check_is_alone());
-    co_return co_await receive(was_deleted_since);
+    co_return co_await receive();
   }
 
- private:
   Status check_is_held() {
     auto has_the_spool = [&](const User& user) {
       return &user != &spool_->user() && !user.is_suspended;
@@ -104,26 +116,18 @@ class Receiver {
     return check_is_held();
   }
 
-  Task<Status> finish_shrinking(const SnapshotRow& made) {
-    if (made.size >= order_.size_before || handle_.size() != order_.size_before) co_return ok();
-    if (!check_is_alone()) {
-      co_return fail(Code::io,
-                     "'{}' was received, but the image has not shrunk to it. A rollback does that",
-                     made.name);
-    }
-    CO_ASSIGN(const Pass pass, co_await image_.begin_change(handle_.user()));
-    co_return co_await shrink_by_command(*pass, made.size);
+  // Without the feature, the size and the content would take a write each.
+  Task<Status> check_may_get_size(uint64_t size) {
+    HostSession& session = context_.session;
+    if (size == order_.size_before) co_return ok();
+    if (!session.has(Feature::dated_sizes)) CO_TRY(co_await session.reread_superblock());
+    if (session.has(Feature::dated_sizes)) co_return ok();
+    co_return fail(Code::unsupported,
+                   "the stream changes the image's size, which this volume cannot yet do safely; "
+                   "run 'atsfs upgrade', or receive a full stream under a new name");
   }
 
-  // An earlier commit may have grown it. If there is data, that commit was made, and the table has
-  // forgotten its snapshot.
-  Task<Status> take_back_growth(Content& file) {
-    CO_ASSIGN(const bool loses_nothing, co_await has_only_zeros_from(file, order_.size_before));
-    if (!loses_nothing) co_return fail(cut_off_in_doubt());
-    co_return co_await shrink_by_command(file, order_.size_before);
-  }
-
-  Task<Status> receive(bool was_made) {
+  Task<Status> receive() {
     Spool spool(*spool_);
     CO_TRY(co_await spool.refill());
     CO_ASSIGN(StreamDecoder decoder, StreamDecoder::begin(std::bind_front(&Spool::take, &spool)));
@@ -132,9 +136,14 @@ class Receiver {
                           .identity = header.identity,
                           .request = order_.request,
                           .name = header.name};
-    if (was_made) co_return co_await finish_shrinking(row);
+    CO_TRY(co_await check_may_get_size(header.size));
     CO_ASSIGN(const Pass pass, co_await image_.begin_change(handle_.user()));
-    if (order_.is_repeated && pass->size() == header.size) CO_TRY(co_await take_back_growth(*pass));
+    if (pass->size() != order_.size_before) {
+      // The table may have forgotten an earlier attempt's commit.
+      if (order_.is_repeated && pass->size() == header.size) co_return fail(cut_off_in_doubt());
+      if (!context_.session.has(Feature::dated_sizes))
+        co_return fail(Code::busy, "it has been resized meanwhile; send again");
+    }
     CO_TRY(co_await make_room_for_snapshots(context_, pass->root().has_index() ? 0 : 2));
 
     Draft draft(*pass, row);
@@ -201,6 +210,9 @@ class Receiver {
 
 Task<Status> receive_stream(Volume& volume, ReceiveOrder order) {
   ImageContext& context = volume.snapshots().context();
+  // That settles the table, so that no power cut can take back an earlier attempt's commit.
+  if (order.is_repeated)
+    CO_TRY(co_await volume.snapshots().aim_at_all({order.image}, std::nullopt));
   CO_ASSIGN(const std::unique_ptr<Handle> image, co_await volume.open(order.image));
   const HostSession::Moment asked = context.session.moment();
   const Result<std::unique_ptr<Handle>> spool = co_await volume.open(order.spool);

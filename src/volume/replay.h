@@ -14,6 +14,6 @@
 namespace atsfs {
 
 Task<Result<Replayed>> replay_journal(HostSession& session, Incarnation victim, Sequence tail,
-                                      JournalScan::Replays replays);
+                                      Sequence lone_end, JournalScan::Replays replays);
 
 }  // namespace atsfs

@@ -91,8 +91,20 @@ class Rollback {
                 size, aim_.size);
   }
 
+  // The file grows before the table is written, and others may have gone on from that.
+  Verdict judge_growth(const RootPage& root, bool may_finish) const {
+    if (aim_.size <= aim_.images_size) return std::nullopt;
+    const bool was_written = root.write_count > aim_.write_count + 1;
+    if (!was_written && (may_finish || root.size == aim_.images_size)) return std::nullopt;
+    return fail(Code::io,
+                "the command was cut off, and the image has been used since, so it was not rolled "
+                "back. It may have grown by zeros, from {} bytes to {}",
+                aim_.images_size, aim_.size);
+  }
+
   Verdict judge(const SnapshotTable& table, const RootPage& root, bool may_finish = true) const {
-    if (!call_.is_repeated || table.epoch <= aim_.images_epoch) return std::nullopt;
+    if (!call_.is_repeated) return std::nullopt;
+    if (table.epoch <= aim_.images_epoch) return judge_growth(root, may_finish);
     const PastRequest* const made = table.find_past(call_.request);
     if (!made) return fail(cut_off_in_doubt());
     if (may_finish && may_be_unfinished(table, root, made->epoch)) return std::nullopt;

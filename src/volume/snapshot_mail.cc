@@ -9,6 +9,7 @@ using State = SnapshotRequest::State;
 
 constexpr Duration look_interval = 20ms;
 constexpr int looks_at_anothers_answer = 25;  // its asker has had time to read it by then
+constexpr uint64_t changes_to_post_take_and_remove = 3;
 
 Error holder_has_changed() { return {Code::busy, "the file keeps moving between hosts"}; }
 
@@ -63,12 +64,14 @@ Task<Result<SnapshotMail::Letter>> SnapshotMail::read(FileId file) {
 }
 
 // Unlike a user's change of an attribute, this leaves the file's times alone.
-Task<Status> SnapshotMail::edit(FileId file, std::function<bool(Letter&)> change) {
+Task<Status> SnapshotMail::edit(FileId file, std::function<bool(Letter&)> change,
+                                uint64_t* version) {
   const Geometry& geometry = context_.geometry();
   Claim<XattrRecord> claim(session_, xattr_address(geometry, file.index, request_xattr));
   co_return co_await claim.load_and_update([&](XattrRecord& next) -> Result<Decision> {
     if (next.generation > file.generation) return fail(file_is_gone());
     Letter letter = find_request(next, file, geometry);
+    if (version) *version = claim.version();
     if (!change(letter)) return Decision::leave;
     if (next.generation < file.generation) next = {file.generation};
     std::erase_if(next.xattrs, [](const Xattr& xattr) { return xattr.name == request_xattr; });
@@ -79,7 +82,9 @@ Task<Status> SnapshotMail::edit(FileId file, std::function<bool(Letter&)> change
 
 Task<SnapshotMail::Reply> SnapshotMail::ask(SnapshotRequest request, Duration deadline) {
   request.asker = session_.self();
-  Status waited = co_await post(request, deadline);
+  bool may_have_gone = false;
+  Status waited = co_await post(request, deadline, may_have_gone);
+  if (may_have_gone) co_return {fail(Code::busy, "other commands keep coming first"), true};
   if (failed_with(waited, Code::busy) || failed_with(waited, Code::too_large)) co_return {waited};
   if (waited) waited = co_await await_answer(request, deadline);
 
@@ -120,20 +125,30 @@ Task<Status> SnapshotMail::pause(const SnapshotRequest& request, Duration deadli
                  context_.registry.name_of(request.holder));
 }
 
-Task<Status> SnapshotMail::post(const SnapshotRequest& request, Duration deadline) {
+Task<Status> SnapshotMail::post(const SnapshotRequest& request, Duration deadline,
+                                bool& may_have_gone) {
   for (int looks_at_an_answer = 0;;) {
     bool is_in_line = false;
-    CO_TRY(co_await edit(request.files[0], [&](Letter& letter) {
-      is_in_line = false;
-      if (is_same(letter, request)) return false;
-      if (letter && letter->holder == request.holder && letter->tenure == request.tenure &&
-          !context_.registry.has_ended(letter->asker)) {
-        looks_at_an_answer = is_answered(*letter) ? looks_at_an_answer + 1 : 0;
-        is_in_line = looks_at_an_answer < looks_at_anothers_answer;
-      }
-      if (!is_in_line) letter = request;
-      return !is_in_line;
-    }));
+    uint64_t version = 0;
+    std::optional<uint64_t> sent_at;
+    CO_TRY(co_await edit(
+        request.files[0],
+        [&](Letter& letter) {
+          is_in_line = false;
+          if (is_same(letter, request)) return false;
+          // A write that seems to have lost may have won, long ago.
+          may_have_gone = sent_at && version >= *sent_at + changes_to_post_take_and_remove;
+          if (may_have_gone) return false;
+          sent_at = version;
+          if (letter && letter->holder == request.holder && letter->tenure == request.tenure &&
+              !context_.registry.has_ended(letter->asker)) {
+            looks_at_an_answer = is_answered(*letter) ? looks_at_an_answer + 1 : 0;
+            is_in_line = looks_at_an_answer < looks_at_anothers_answer;
+          }
+          if (!is_in_line) letter = request;
+          return !is_in_line;
+        },
+        &version));
     if (!is_in_line) break;
     reached("snapshot_request_waited_in_line");
     CO_TRY(co_await pause(request, deadline));
@@ -155,6 +170,8 @@ Task<Status> SnapshotMail::await_answer(const SnapshotRequest& request, Duration
 Task<> SnapshotMail::heed_notices() {
   while (co_await context_.heartbeat.next_tick() && !context_.closing) {
     if (!session_.has(Feature::snapshots)) continue;
+    std::erase_if(unanswered_,
+                  [&](const auto& each) { return !images_.all().contains(each.first); });
     for (const auto& [file, image] : images_.all()) {
       const bool is_due = context_.notices.is_heard_of(file) &&
                           image->lease_holder().state() == ImageState::writing;
@@ -180,27 +197,32 @@ Task<Result<bool>> SnapshotMail::serve_one(Image& image) {
       image.lease_holder().admit(&Admits::changes, Admission::Counts::as_a_change);
   if (!pass || (*pass)->tenure() != request.tenure) co_return false;
 
-  // One that is taken already has lost its answer, and its work may be done again.
+  if (request.state == State::asked) unanswered_.erase(image.id());
   const bool is_wanted = !context_.registry.has_ended(request.asker);
   bool is_taken = false;
   CO_TRY(co_await edit(image.id(), [&](Letter& letter) {
-    is_taken = is_wanted && is_same(letter, request);
+    is_taken = false;
     if (!is_same(letter, request)) return false;
+    if (letter->state < request.state) return false;  // it has been asked anew
+    is_taken = is_wanted;
     letter->state = State::taken;
     if (!is_wanted) letter.reset();
     return true;
   }));
   if (!is_taken) co_return true;
   Status outcome = fail(holder_has_changed());
-  if (request.operation != SnapshotRequest::Operation::resize) {
+  if (const auto kept = unanswered_.find(image.id()); kept != unanswered_.end()) {
+    outcome = kept->second;
+  } else if (request.operation != SnapshotRequest::Operation::resize) {
     outcome = co_await work_on(request);
   } else if (image.lease_holder().state() == ImageState::writing) {
     pass.reset();
-    outcome = co_await worker_.resize(image.id(), request.size);
+    outcome = co_await worker_.resize(request);
   }
   pass.reset();
-  if (request.state == State::taken && failed_with(outcome, Code::not_found)) outcome = ok();
+  unanswered_[image.id()] = outcome;
   CO_TRY(co_await answer(request, std::move(outcome)));
+  unanswered_.erase(image.id());
   co_return true;
 }
 

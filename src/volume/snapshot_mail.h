@@ -6,8 +6,10 @@
 //   request until its work has ended. So once the lease has moved, nothing of the work is running.
 // - The asker alone decides what happens next. No later holder goes on with a request.
 // - Anybody may remove a request. Its asker then does not know whether the work was done.
+// - The work is done once for each time that it is asked. Only its answer is repeated.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "volume/snapshot_worker.h"
@@ -32,10 +34,11 @@ class SnapshotMail {
   using Letter = std::optional<SnapshotRequest>;
 
   Task<Result<Letter>> read(FileId file);
-  // `change` is given what the attribute holds, and says whether it has changed that.
-  Task<Status> edit(FileId file, std::function<bool(Letter&)> change);
+  // `change` is given what the attribute holds, and says whether it has changed that. It can
+  // find the record's version in `version`.
+  Task<Status> edit(FileId file, std::function<bool(Letter&)> change, uint64_t* version = nullptr);
   Task<Result<bool>> is_still_the_holder(const SnapshotRequest& request);
-  Task<Status> post(const SnapshotRequest& request, Duration deadline);
+  Task<Status> post(const SnapshotRequest& request, Duration deadline, bool& may_have_gone);
   Task<Status> await_answer(const SnapshotRequest& request, Duration deadline);
   Task<Status> pause(const SnapshotRequest& request, Duration deadline);
 
@@ -51,6 +54,7 @@ class SnapshotMail {
   Directories& directories_;
   SnapshotWorker& worker_;
   std::set<FileId> being_served_;
+  std::map<FileId, Status> unanswered_;  // the outcome of the request that is taken there
 };
 
 }  // namespace atsfs

@@ -1,6 +1,8 @@
 #include "volume/snapshot_worker.h"
 
 #include "base/hooks.h"
+#include "lease/snapshot_ticket.h"
+#include "lease/ticket_rule.h"
 #include "map/flatten.h"
 #include "map/headroom.h"
 #include "map/snapshots.h"
@@ -101,6 +103,18 @@ Status check_keeps_its_name(Image& image, const Member& member) {
   return is_going ? fail(Code::busy, "the file is being deleted or replaced") : ok();
 }
 
+// That of the last guest to stop, unless anything has been written since.
+Ticket fitting_ticket(Image& image) {
+  for (const User& user : image.users()) {
+    const GuestState& guest = user.token.guest;
+    if (guest.is_holding && !user.is_suspended && user.in_its_rings != Ticket{} &&
+        user.in_its_rings == guest.credential.ticket)
+      return user.in_its_rings;
+  }
+  const LeaseRecord lease = image.lease_holder().with_ended_holds();
+  return has_good_tickets(lease, image.lease_holder().written_in()) ? lease.good.front() : Ticket{};
+}
+
 Task<Status> remove_or_undo(Content& file, const SnapshotRequest& request) {
   if (request.operation == SnapshotRequest::Operation::undo)
     return undo_snapshot(file, request.name, request.id);
@@ -131,32 +145,41 @@ Task<Status> change_tables(ImageContext& context, Images& images, const Snapshot
       .identity = request.identity,
       .name_of = [&](FileId file) { return member_of(file).name; },
       .may_take =
-          [&](FileId file) { return check_keeps_its_name(*images.get(file), member_of(file)); }};
+          [&](FileId file) { return check_keeps_its_name(*images.get(file), member_of(file)); },
+      .past_requests = request.count_before(),
+      .identify =
+          [&](FileId file, uint64_t random) {
+            return identity_for(random, fitting_ticket(*images.get(file)));
+          }};
   co_return co_await take_snapshots(std::move(files), request.name, request.id, options);
 }
 
-Status check_only_grows(const Handle& handle, uint64_t size) {
-  if (size >= handle.size()) return ok();
+Status check_only_grows(const Handle& handle, const SnapshotRequest& request) {
+  if (request.size >= handle.size()) return ok();
+  if (request.count_before()) return fail(cut_off_in_doubt());
   return fail(Code::invalid, "it has {} bytes already, and shrinking would lose data",
               handle.size());
 }
 
-Task<Status> grow(Handle& handle, uint64_t size) {
+Task<Status> grow(Handle& handle, const SnapshotRequest& request) {
   Image& image = handle.image();
   CO_TRY(co_await image.refresh());
-  CO_TRY(check_only_grows(handle, size));
-  if (size == handle.size()) co_return ok();
+  CO_TRY(check_only_grows(handle, request));
+  if (request.size == handle.size()) co_return ok();
   CO_ASSIGN(const Pass pass, co_await image.begin_change(handle.user(), UINT64_MAX));
-  CO_TRY(check_only_grows(handle, size));
-  co_return co_await pass->grow_by_command(size);
+  CO_TRY(check_only_grows(handle, request));
+  const uint32_t shrinks = pass->root().shrinks;
+  if (request.count_before().value_or(shrinks) != shrinks && guard("resize_spares_a_later_shrink"))
+    co_return fail(cut_off_in_doubt());
+  co_return co_await pass->grow_by_command(request.size);
 }
 
 }  // namespace
 
-Task<Status> SnapshotWorker::resize(FileId file, uint64_t size) {
-  Handle handle(images_.get(file));
+Task<Status> SnapshotWorker::resize(const SnapshotRequest& request) {
+  Handle handle(images_.get(request.files[0]));
   handle.user().has_changed = handle.image().lease_holder().state() == ImageState::writing;
-  const Status status = co_await grow(handle, size);
+  const Status status = co_await grow(handle, request);
   const Status closed = co_await handle.close();
   co_return status ? closed : status;
 }

@@ -17,7 +17,7 @@ class SnapshotWorker {
   Task<Status> perform(const SnapshotRequest& request, std::span<const Member> members);
   // It holds no Pass while it waits, and nor may its caller. If this host is writing the file, the
   // lease stays here from the call on. Otherwise it is taken, as for a truncate.
-  Task<Status> resize(FileId file, uint64_t size);
+  Task<Status> resize(const SnapshotRequest& request);
 
  private:
   Task<Status> perform_once(const SnapshotRequest& request, std::span<const Member> members);

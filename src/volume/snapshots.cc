@@ -7,6 +7,7 @@
 #include "volume/flattening.h"
 #include "volume/rollback.h"
 #include "volume/snapshot_mail.h"
+#include "volume/undated_attempts.h"
 
 namespace atsfs {
 namespace {
@@ -39,6 +40,14 @@ Task<Status> require_a_file(HostSession& session, FileId file) {
                                                     : fail(Code::is_directory, "a directory");
 }
 
+Task<Status> add_past_requests(HostSession& session, FileId file, uint32_t& sum) {
+  const auto root = co_await read_root(session, file, false);
+  if (failed_with(root, Code::damaged)) co_return ok();  // the command will say which file that is
+  CO_TRY(root);
+  sum += root->page.past_requests;
+  co_return ok();
+}
+
 // Other failures come before the first write.
 bool may_have_written(const Error& error) {
   return error.code == Code::io || error.code == Code::no_space || error.code == Code::not_ready ||
@@ -46,12 +55,6 @@ bool may_have_written(const Error& error) {
 }
 
 }  // namespace
-
-Error cut_off_in_doubt() {
-  return {Code::io,
-          "the command was cut off, and may have taken effect. Something has changed since, so it "
-          "was not repeated; look, and run it again if need be"};
-}
 
 struct Snapshots::Parts {
   ImageContext& context;
@@ -68,7 +71,8 @@ struct Snapshots::Parts {
   // One member for each host that is writing some.
   Task<Result<std::vector<Member>>> find_holders(const std::vector<Member>& members);
   Task<Reply> try_once(SnapshotRequest request, Duration began, bool& is_final);
-  Task<Reply> deliver(SnapshotRequest request);
+  Task<Result<bool>> was_done_undated(SnapshotRequest request, std::optional<uint64_t> epochs);
+  Task<Reply> deliver(SnapshotRequest request, SnapshotCall call = {});
   Task<Status> undo(SnapshotRequest request);
   Task<Status> undo_in(SnapshotRequest request);
   Task<Result<StoredTable>> read_settled_table(FileId file);
@@ -134,7 +138,7 @@ Task<Reply> Snapshots::Parts::try_once(SnapshotRequest request, Duration began, 
     if (request.operation != Operation::resize)
       co_return {co_await worker.perform(request, *members)};
     is_final = context.has_passed(began + wait_for_one_holder);  // a reader may be in the way
-    co_return {co_await worker.resize(request.files[0], request.size)};
+    co_return {co_await worker.resize(request)};
   }
   if (const Status has_mail = co_await require_the_feature(session); !has_mail)
     co_return {has_mail};
@@ -147,10 +151,30 @@ Task<Reply> Snapshots::Parts::try_once(SnapshotRequest request, Duration began, 
   co_return co_await mail.ask(std::move(request), began + session.patience());
 }
 
-Task<Reply> Snapshots::Parts::deliver(SnapshotRequest request) {
+Task<Result<bool>> Snapshots::Parts::was_done_undated(SnapshotRequest request,
+                                                      std::optional<uint64_t> epochs) {
+  if (request.operation == Operation::resize) co_return co_await was_resized(images, request);
+  // That waits for an attempt that is still running, and settles the tables.
+  CO_ASSIGN(SnapshotRequest nothing,
+            co_await new_request(Operation::undo, request.files, "nothing", {}));
+  CO_TRY(co_await undo(std::move(nothing)));
+  co_return co_await was_taken(session, directories, request, epochs);
+}
+
+Task<Reply> Snapshots::Parts::deliver(SnapshotRequest request, SnapshotCall call) {
+  const bool is_undated =
+      (request.operation == Operation::create || request.operation == Operation::resize) &&
+      (call.epochs_before || !session.has(Feature::dated_sizes));
   const Duration began = context.deadline(0s);
   Backoff backoff(session, 2ms, 100ms);
   for (bool is_in_doubt = false, is_final = false;;) {
+    if (is_undated && (call.is_repeated || is_in_doubt)) {
+      const Result<bool> was_done = co_await was_done_undated(request, call.epochs_before);
+      if (!was_done) co_return {fail(was_done.error()), true};
+      if (*was_done) co_return {};
+    }
+    if (call.count_before && (call.is_repeated || is_in_doubt))
+      request.set_count_before(*call.count_before);
     Reply reply = co_await try_once(request, began, is_final);
     reply.is_in_doubt = is_in_doubt |= reply.is_in_doubt;
     is_final |= context.has_passed(began + session.patience()) || context.is_hurried;
@@ -205,6 +229,7 @@ Task<Status> Snapshots::Parts::aim_in(FileId file, const std::optional<std::stri
 
 Task<Status> Snapshots::Parts::remove(const Aim& aim, const SnapshotCall& call) {
   CO_TRY(co_await require_a_file(session, aim.snapshot.file));
+  if (!session.has(Feature::clones)) CO_TRY(co_await session.reread_superblock());
   const LockTables tables = session.has(Feature::clones) ? call.lock_tables : nullptr;
   CommandLocks held(locks, tables, images.get(aim.snapshot.file));
   const Status status = co_await remove_locked(aim, call, held);
@@ -253,7 +278,10 @@ ImageContext& Snapshots::context() const { return parts_->context; }
 Task<Status> Snapshots::create(std::vector<FileId> targets, std::string name, SnapshotCall call) {
   CO_ASSIGN(const SnapshotRequest request,
             co_await parts_->new_request(Operation::create, std::move(targets), name, call));
-  const Reply reply = co_await parts_->deliver(request);
+  if (!parts_->session.has(Feature::dated_sizes) && !call.epochs_before && !call.is_repeated) {
+    CO_ASSIGN(call.epochs_before, co_await sum_of_epochs(request.files));
+  }
+  const Reply reply = co_await parts_->deliver(request, call);
   if (reply.status) co_return ok();
   const Error& error = reply.status.error();
   const bool may_have_left_some = reply.is_in_doubt || call.is_repeated || may_have_written(error);
@@ -332,14 +360,40 @@ Task<Status> Snapshots::flatten(FileId file) {
   co_return reply.status;
 }
 
-Task<Status> Snapshots::resize(FileId file, uint64_t size) {
+Task<Status> Snapshots::resize(FileId file, uint64_t size, SnapshotCall call) {
   CO_TRY(check_range(size, 0));
   CO_TRY(co_await require_a_file(parts_->session, file));
   const Reply reply = co_await parts_->deliver({.id = {parts_->session.runtime().random()},
                                                 .operation = Operation::resize,
                                                 .files = {file},
-                                                .size = size});
+                                                .size = size},
+                                               std::move(call));
   co_return reply.status;
+}
+
+Task<Result<uint32_t>> Snapshots::count_shrinks(FileId file) {
+  CO_TRY(co_await require_a_file(parts_->session, file));
+  CO_ASSIGN(const auto root, co_await read_root(parts_->session, file, false));
+  co_return root.page.shrinks;
+}
+
+Task<Result<uint32_t>> Snapshots::count_past_requests(std::vector<FileId> targets) {
+  CO_TRY(check_targets(targets));
+  CO_ASSIGN(const std::vector<Member> members,
+            co_await find_members(parts_->session, parts_->directories, std::move(targets)));
+  uint32_t sum = 0;
+  TaskGroup group(parts_->session.runtime());
+  for (const Member& member : members) {
+    co_await group.wait_until_fewer_than(members_at_once);
+    group.spawn(add_past_requests(parts_->session, member.file, sum));
+  }
+  CO_TRY(co_await group.join());
+  co_return sum;
+}
+
+Task<Result<uint64_t>> Snapshots::sum_of_epochs(std::vector<FileId> targets) {
+  CO_TRY(check_targets(targets));
+  co_return co_await atsfs::sum_of_epochs(parts_->session, parts_->directories, std::move(targets));
 }
 
 Task<Status> Snapshots::roll_back(Aim aim, SnapshotCall call) {

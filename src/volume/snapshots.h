@@ -34,9 +34,6 @@ struct Aim {
   uint64_t write_count = 0;
 };
 
-// For a repetition that cannot show that it would be the first to take effect.
-Error cut_off_in_doubt();
-
 struct SnapshotCall {
   std::optional<SnapshotIdentity> identity;  // for the copy of another volume's snapshot
   // A call whose answer was lost is made again with the same `request`, and `is_repeated`.
@@ -44,6 +41,11 @@ struct SnapshotCall {
   bool is_repeated = false;
   // This host's table of a file's locks. A deletion and a rollback respect those through it.
   std::function<std::shared_ptr<ByteLocks>(FileId)> lock_tables{};
+  // From before the first attempt: count_past_requests() for a create, count_shrinks() for a
+  // resize.
+  std::optional<uint32_t> count_before{};
+  // In its place, if the volume lacked Feature::dated_sizes then: sum_of_epochs().
+  std::optional<uint64_t> epochs_before{};
 };
 
 // A create that fails leaves nothing, unless its host was fenced or its message says one of these.
@@ -62,6 +64,9 @@ class Snapshots {
 
   // One instant of all the files (P11), or none. Code::busy if two hosts hold some of them.
   Task<Status> create(std::vector<FileId> targets, std::string name, SnapshotCall call = {});
+  Task<Result<uint32_t>> count_past_requests(std::vector<FileId> targets);
+  // Each snapshot of one of the files changes it for good.
+  Task<Result<uint64_t>> sum_of_epochs(std::vector<FileId> targets);
   // The snapshot of that name of every file that has one; with no name, all their snapshots.
   Task<Result<std::vector<Aim>>> aim_at_all(std::vector<FileId> targets,
                                             std::optional<std::string> name);
@@ -81,7 +86,8 @@ class Snapshots {
   // Returns once the flattening will go on by itself. See flattening.h.
   Task<Status> flatten(FileId file);
   // This goes the same way to the file's holder. It refuses to shrink, and leaves tickets good.
-  Task<Status> resize(FileId file, uint64_t size);
+  Task<Status> resize(FileId file, uint64_t size, SnapshotCall call = {});
+  Task<Result<uint32_t>> count_shrinks(FileId file);
 
  private:
   struct Parts;

@@ -6,8 +6,8 @@
 
 namespace atsfs {
 
-// Code::exists if it finds any between the first and the last MiB. It only reads. A thin array says
-// where it has data, so nothing is missed there unless much of that is zeros. Any other is sampled.
-Task<Status> refuse_stray_data(Runtime& runtime, Device& device);
+// Code::exists unless all between the first and the last MiB is unmapped, or has been read as
+// zeros. It only reads, and gives up after 16 GiB. A LUN that `is_said_to_be_new` is only sampled.
+Task<Status> refuse_stray_data(Runtime& runtime, Device& device, bool is_said_to_be_new);
 
 }  // namespace atsfs

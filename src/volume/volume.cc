@@ -7,8 +7,10 @@
 #include "cluster/membership.h"
 #include "image/tidier.h"
 #include "image/waking.h"
+#include "lease/successor.h"
 #include "locks/locks.h"
 #include "mend/mender.h"
+#include "mend/used_space.h"
 #include "names/commits.h"
 #include "names/replaced_file.h"
 #include "redo/ring_filler.h"
@@ -84,7 +86,8 @@ struct Volume::Parts {
   Sweeper sweeper{context, images, directories};
   Checkpointer checkpointer{context, images, regions};
   StatusBoard status_board{session, registry};
-  mend::Mender mender{context, membership.takeovers()};
+  mend::Mender mender{context, images, membership.takeovers()};
+  mend::UsedSpace used_space{session, registry, heartbeat};
   Signal never{session.runtime()};
   bool uses_the_settings_note = false;
 
@@ -105,7 +108,9 @@ Task<Status> Volume::Parts::join(HostIdentity identity) {
   CO_TRY(co_await membership.join(identity));
   context.lineage = membership.lineage();
   const Sequence first = co_await adoption.take_up();
-  co_return co_await journal.start(first);
+  CO_TRY(co_await journal.start(first));
+  (void)co_await used_space.count_if_due();
+  co_return session.alive();
 }
 
 Task<> Volume::Parts::watch_superblock(std::function<void(VolumeOutline)> save_outline) {
@@ -114,6 +119,7 @@ Task<> Volume::Parts::watch_superblock(std::function<void(VolumeOutline)> save_o
       (void)co_await session.reread_superblock();
     }
     if (save_outline) save_outline(outline());
+    (void)co_await used_space.count_if_due();
   }
 }
 
@@ -223,9 +229,10 @@ Task<> Volume::wait_for_end_of_adoption(FileId file) { return parts_->adoption.w
 
 SpaceUsage Volume::space_usage() const {
   const Geometry& geometry = parts_->session.geometry();
-  uint64_t used = used_blocks(parts_->registry, incarnation(), parts_->heartbeat.bulletin());
+  const uint64_t used = parts_->used_space.blocks();
   return {geometry.data_blocks() * block_bytes,
-          std::min(used, geometry.data_blocks()) * block_bytes, geometry.files};
+          std::min(used, geometry.data_blocks()) * block_bytes, geometry.files,
+          parts_->used_space.is_known()};
 }
 
 StatusBoard& Volume::status_board() { return parts_->status_board; }
@@ -290,7 +297,10 @@ Task<Status> Volume::check_access(FileId file, uint32_t rights, Caller caller) {
 
 Task<Result<Attributes>> Volume::change_attributes(FileId file, AttributeChanges changes,
                                                    CommitNote* note, Caller caller) {
-  return parts_->attributes.change(file, changes, note, std::move(caller));
+  auto changed = co_await parts_->attributes.change(file, changes, note, std::move(caller));
+  if (changed && (changes.accessed || changes.modified))
+    co_await parts_->mender.leave_copy_of(file);
+  co_return changed;
 }
 
 Task<Result<std::vector<DirectoryEntry>>> Volume::list(FileId directory) {
@@ -411,6 +421,10 @@ Task<Result<std::vector<std::string>>> Volume::list_xattrs(FileId file) {
   return parts_->attributes.list_xattrs(file);
 }
 
+Task<Result<uint8_t>> Volume::add_policy_marks(uint8_t marks) {
+  return atsfs::add_policy_marks(parts_->session, marks);
+}
+
 Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value, XattrMode mode,
                                CommitNote* note, Caller caller) {
   auto edit = [value = std::move(value)](const std::string&) { return value; };
@@ -463,7 +477,16 @@ Task<Status> Volume::handoff(FileId file, std::string host, HandoffMode mode) {
   const Incarnation named = successor ? successor->incarnation() : Incarnation{};
   if (named) CO_TRY(co_await ArrivalWatch::outwait(parts_->context, file, records.lease, named));
   const std::shared_ptr<Image> image = parts_->images.get(file);
-  co_return co_await image->hand_off(named, mode == HandoffMode::release);
+  if (named) CO_TRY(co_await parts_->mender.require_sound_notes(file));
+  const bool had_a_name = bool(successor_of(records.lease, parts_->context));
+  CO_TRY(co_await image->hand_off(named, mode == HandoffMode::release));
+  const Status copied = co_await parts_->mender.leave_copy_of_lease(file);
+  if (copied || !named || !guard("handoff_needs_its_copy")) co_return ok();
+  // To take this name back would end an earlier one too.
+  Status undone = copied;
+  if (!had_a_name) undone = co_await image->lease_holder().cancel_successor(named);
+  co_return fail(copied.error().code, "cannot record the handoff, which {}: {}; try again",
+                 undone ? "is taken back" : "may hold all the same", copied.error().message);
 }
 
 void Volume::hurry() { parts_->context.is_hurried = true; }

@@ -68,6 +68,7 @@ struct SpaceUsage {
   uint64_t total_bytes = 0;
   uint64_t used_bytes = 0;  // lags other hosts by a heartbeat or two
   uint64_t max_files = 0;
+  bool is_use_known = true;  // not while both a slot and a region are damaged
 };
 
 // Totals since the mount, then present levels.
@@ -179,6 +180,7 @@ class Volume {
   // The locks of an open file. `table` is this host's, the same for as long as anybody keeps it.
   std::shared_ptr<FileLocks> locks(const Handle& file, std::shared_ptr<ByteLocks> table);
 
+  Task<Result<uint8_t>> add_policy_marks(uint8_t marks);  // as in volume/policies.h
   Task<Result<std::string>> get_xattr(FileId file, std::string name);
   Task<Result<std::vector<std::string>>> list_xattrs(FileId file);
   Task<Status> set_xattr(FileId file, std::string name, std::string value, XattrMode mode,

@@ -10,6 +10,7 @@ from test_repair_evidence import overwrite
 
 from known_issues import expect, known_issue
 from mounted import MiB, doomed, opened
+from processes import wait_until
 
 # In sectors, for the volume of small_lab(): docs/format.md.
 PAGE = 8
@@ -18,9 +19,23 @@ FIRST_COPY = 2056
 SECOND_COPY = FIRST_COPY + 2 * RING
 
 
-def small_lab(make_lab, hosts=1):
-    return make_lab(hosts=hosts, size="1G", stale_window="3s",
+def small_lab(make_lab, hosts=1, **options):
+    return make_lab(hosts=hosts, size="1G", stale_window="3s", **options,
                     format_options=["--max-hosts", "2", "--max-files", "64", "--journal-size", "1M"])
+
+
+def lab_with_filled_journals(make_lab, hosts=1):
+    """Those of both slots, since a restart changes to the other."""
+    lab = small_lab(make_lab, hosts=2)
+
+    def is_filled(host):
+        slot = lab.json("inspect", lab.url, "slot", host.name)["records"][0]["fields"]
+        return slot["bulletin"]["filled_end"] >= RING // PAGE
+
+    wait_until(lambda: all(map(is_filled, lab.hosts)), "the filling of the journals")
+    for host in lab.hosts[hosts:]:
+        host.stop()
+    return lab
 
 
 def wipe(lab, first, end):
@@ -94,10 +109,7 @@ def make_image(host):
     return host.start().mount / "image"
 
 
-@known_issue("a restarted daemon's ring begins with blank places, as a wiped one does")
-@pytest.mark.parametrize("block", [None, 0, 5], ids=["idles", "overwrites", "allocates"])
-def test_a_sound_image_keeps_its_name_after_a_restart(make_lab, block):
-    lab = small_lab(make_lab)
+def image_after_a_restart(lab, block=None):
     host = lab.hosts[0]
     with QemuIo(make_image(host), "raw", "on") as guest:
         run(guest, "write -q -P 7 4k 4k")
@@ -109,12 +121,10 @@ def test_a_sound_image_keeps_its_name_after_a_restart(make_lab, block):
     image = repaired_image(lab)
     if block is not None:
         assert image.read_bytes()[block * MiB] == 8
-    expect(image.name == "image", "it was set aside")
+    return image
 
 
-@known_issue("a life that wrote no page looks like one whose pages were wiped")
-def test_a_sound_image_keeps_its_name_after_an_earlier_repair(make_lab):
-    lab = small_lab(make_lab)
+def image_after_an_earlier_repair(lab):
     host = lab.hosts[0]
     with QemuIo(make_image(host), "raw", "on") as guest:
         run(guest, "read -q 0 4k")
@@ -123,12 +133,10 @@ def test_a_sound_image_keeps_its_name_after_an_earlier_repair(make_lab):
     repair(lab)
     host.start().stop()
     wipe_slots(lab)
-    expect(repaired_image(lab).name == "image", "it was set aside")
+    return repaired_image(lab)
 
 
-@known_issue("a ring that was never written looks like a wiped one")
-def test_a_sound_image_keeps_its_name_if_its_host_has_never_written(make_lab):
-    lab = small_lab(make_lab, hosts=2)
+def image_of_a_host_that_has_never_written(lab):
     first, second = lab.hosts
     make_image(first)
     first.stop()
@@ -136,7 +144,20 @@ def test_a_sound_image_keeps_its_name_if_its_host_has_never_written(make_lab):
         run(guest, "read -q 0 4k")
         second.kill()
     wipe_slots(lab)
-    expect(repaired_image(lab).name == "image", "it was set aside")
+    return repaired_image(lab)
+
+
+@pytest.mark.parametrize("block", [None, 0, 5], ids=["idles", "overwrites", "allocates"])
+def test_a_sound_image_keeps_its_name_after_a_restart(make_lab, block):
+    assert image_after_a_restart(lab_with_filled_journals(make_lab), block).name == "image"
+
+
+def test_a_sound_image_keeps_its_name_after_an_earlier_repair(make_lab):
+    assert image_after_an_earlier_repair(lab_with_filled_journals(make_lab)).name == "image"
+
+
+def test_a_sound_image_keeps_its_name_if_its_host_has_never_written(make_lab):
+    assert image_of_a_host_that_has_never_written(lab_with_filled_journals(make_lab, hosts=2)).name == "image"
 
 
 def die_after_a_restart(host):
@@ -206,3 +227,25 @@ def test_one_wipe_from_the_start_over_a_life_that_went_round_the_end(make_lab, p
     wipe_slots(lab)
     wipe(lab, FIRST_COPY, SECOND_COPY + pages * PAGE)
     assert_nothing_is_lost_in_silence(lab, 140)
+
+
+def image_of_a_guest_that_only_reads(lab):
+    host = lab.hosts[0]
+    with QemuIo(make_image(host), "raw", "on") as guest:
+        run(guest, "read -q 0 4k")
+        host.kill()
+    wipe_slots(lab)
+    return repaired_image(lab)
+
+
+@known_issue("a ring that was never filled looks like a wiped one")
+@pytest.mark.parametrize("hosts, story", [
+    pytest.param(1, image_of_a_guest_that_only_reads, id="reads"),
+    pytest.param(1, image_after_a_restart, id="idles"),
+    pytest.param(1, lambda lab: image_after_a_restart(lab, 0), id="overwrites"),
+    pytest.param(1, lambda lab: image_after_a_restart(lab, 5), id="allocates"),
+    pytest.param(1, image_after_an_earlier_repair, id="repaired"),
+    pytest.param(2, image_of_a_host_that_has_never_written, id="second_host")])
+def test_a_sound_image_keeps_its_name_beside_an_unfilled_journal(make_lab, hosts, story):
+    lab = small_lab(make_lab, hosts, mount_options=["--zero-ahead", "0"])
+    expect(story(lab).name == "image", "it was set aside")

@@ -272,3 +272,13 @@ def test_check_of_a_full_fragmented_200_tib_volume(make_lab):
     assert status == 0 and (report["files"], report["blocks"]["free"]) == (6000, 0)
     assert report["blocks"]["in_files"] > 209_000_000
     assert usage.ru_maxrss * 1024 < 400 * MiB
+
+
+def test_a_repair_names_the_live_host_that_has_removed_its_key(make_lab):
+    """Its check is held up until then."""
+    lab = make_lab(hosts=1, size="16G", grace="8s")
+    regions = lab.json("inspect", lab.url, "region", 0)["records"][0]["sector"]
+    stall = lab.san.fault("stall", host="observer", op="read", sectors=f"{regions}+1")
+    refused = lab.atsfs("check", lab.url, "--repair", "--yes", check=False)
+    lab.san.clear(stall)
+    assert refused.returncode == 1 and "h0 is using the volume" in refused.stderr

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from mounted import KiB, MiB
+from processes import wait_until
 
 PROMPT = b"qemu-io> "
 CLUSTER = 64 * KiB
@@ -53,18 +54,24 @@ def assert_grows_and_is_overwritten(qemu, host):
     assert "make the call again" not in host.log_text()
 
 
+@pytest.mark.parametrize("held", ["data", "record"])
 @each_engine
 @pytest.mark.parametrize("locking, exported", [("on", False), ("off", False), ("on", True)])
-def test_a_guest_is_resumed_after_a_fence_has_undone_its_images_growth(make_lab, engine, locking, exported):
+def test_a_guest_is_resumed_after_a_fence_has_undone_its_images_growth(make_lab, engine, locking, exported, held):
     lab = make_lab(hosts=2, grace="60s", stale_window="60s")
     host, peer = lab.hosts
     with Qemu(create_image(lab, exported), engine, locking) as qemu:
         assert qemu.write(0) == ""
         rejoins = host.state()["rejoins"]
-        lab.san.fault("stall", host=host.name, op="write")
+        journals_end = lab.json("inspect", lab.url, "region", "0")["records"][0]["sector"]
+        all_writes = lab.san.fault("stall", host=host.name, op="write")
         try:
             qemu.begin_write(1)
-            lab.san.wait_until_held(2)  # its data, and the record of the new size
+            wait_until(lambda: any(each["sectors"] * 512 == CLUSTER for each in lab.san.held()), "its data")
+            if held == "record":  # of the new size, which follows the data
+                lab.san.fault("stall", host=host.name, op="write", sectors=f"0+{journals_end}")
+                lab.san.clear(all_writes)
+                wait_until(lambda: any(each["sector"] < journals_end for each in lab.san.held()), "its record")
             lab.atsfs("evict", peer.mount, host.name)
         finally:
             lab.san.clear()

@@ -22,7 +22,8 @@ def load_hook(monkeypatch, module):
 
 def threads_waiting_for_a_page(host):
     names = []
-    for thread in Path(f"/proc/{host.pid}/task").iterdir():
+    proxies = (Path(f"/proc/{proxy}") for proxy in host.children("atsfs-answers"))
+    for thread in (*Path(f"/proc/{host.pid}/task").iterdir(), *proxies):
         with contextlib.suppress(OSError):
             if "folio_wait" in (thread / "wchan").read_text():
                 names.append((thread / "comm").read_text().strip())
@@ -92,8 +93,7 @@ def test_a_read_into_a_locked_page_holds_up_no_other_user(cast, way):
         if way == "ended export":
             lab.atsfs("unexport", image, "--force", check=False)
         else:
-            assert wait_until(lambda: threads_waiting_for_a_page(host), "the answer to wait") in (
-                ["answers"], ["worker 1"])
+            assert wait_until(lambda: threads_waiting_for_a_page(host), "the answer to wait") == ["atsfs-answers"]
         neighbour = cast.holder(host.mount / "neighbour").do("os.write(f, bytes(MiB))")
         assert neighbour.ask("sum(len(os.pread(f, MiB, 0)) for _ in range(20))") == 20 * MiB
 
@@ -113,9 +113,9 @@ def test_a_restart_is_refused_while_an_answer_waits_for_a_locked_page(cast):
     host, = lab.hosts
     image = own_image(host, "image")
     check = lambda: lab.atsfs("restart", "--check", host.mount, check=False)
-    with locked_page(cast, lab) as program:
+    with locked_page(cast, lab, user=0) as program:
         program.do(f"read_into(pages, '{image}')")
-        wait_until(lambda: f"a read of user {NOBODY} waits" in check().stderr, "a refusal", 30)
+        wait_until(lambda: "a read of user 0 waits" in check().stderr, "a refusal", 30)
     wait_until(lambda: check().returncode == 0, "the answer to be sent")
 
 
@@ -290,7 +290,7 @@ def test_one_qemus_flood_does_not_fail_anothers_fsync(cast):
 
 
 def test_a_user_cannot_open_the_hooks_lock(tmp_path, monkeypatch):
-    hook, real_open = load_hook(monkeypatch, "commands"), os.open
+    hook, real_open = load_hook(monkeypatch, "task_locks"), os.open
     with monkeypatch.context() as patch:
         patch.setattr(os, "open", lambda path, *more: real_open(tmp_path / Path(path).name, *more))
         assert hook.becomes_the_only("resume")

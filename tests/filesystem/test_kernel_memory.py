@@ -23,7 +23,7 @@ from kernels import OldestKernel, ThisKernel
 
 from imitation import pass_to_a_guest
 from mounted import MiB, fails_with, opened, run, set_lock, succeeds
-from processes import ROOT, program, wait_until
+from processes import ROOT, program, thread_states, wait_until
 
 READER_LAG, PAGE_LIFE = 2, 1
 OLD, NEW = b"old!" * 1024, b"new!" * 1024
@@ -742,8 +742,7 @@ def test_an_asynchronous_read_at_the_end_fails_after_a_fence_or_a_delete(lab, ke
 def ends_when_killed_in_a_notice(host, file, connections, patience):
     """A notice of a new size waits for a page whose read is outstanding, and here is never sent."""
     def is_held_up():
-        threads = Path(f"/proc/{host.pid}/task").glob("*/stat")
-        return any(thread.read_text().rsplit(")")[1].split()[0] == "D" for thread in threads)
+        return "D" in thread_states(host.pid)
 
     with contextlib.ExitStack() as cleanup:
         connections.mkdir()

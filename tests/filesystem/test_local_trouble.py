@@ -383,6 +383,7 @@ def test_no_restart_waits_for_the_last_daemons_memory_to_be_unmapped(make_lab, w
         socket.send_fds(connection, [message(SET_MEMORY_TABLE, table)], [memory.fileno()])
         connection.sendall(message(GET_FEATURES))
         connection.recv(20)
+        assert "guest-ram" not in Path(f"/proc/{host.pid}/maps").read_text()
         holders = host.children("atsfs-memory")
         try:
             for holder in holders:
@@ -392,7 +393,7 @@ def test_no_restart_waits_for_the_last_daemons_memory_to_be_unmapped(make_lab, w
             host.kill_daemon().start()
             connection.sendall(message(GET_FEATURES))
             assert len(connection.recv(20)) == 20
-            is_still_mapped = any("guest-ram" in Path(f"/proc/{pid}/maps").read_text() for pid in holders)
+            is_still_mapped = any("atsfs-hatch" in Path(f"/proc/{pid}/maps").read_text() for pid in holders)
             assert is_still_mapped == (not without_guard)
             # So the host's lock still proves that nothing of the last daemon can reach the array.
             assert all(os.listdir(f"/proc/{pid}/fd") == ["0"] for pid in holders)
@@ -410,21 +411,26 @@ def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, w
     os.posix_fallocate(memory, 0, size)
     fcntl.fcntl(memory, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
     cpu = lambda: int(Path(f"/proc/{host.pid}/task/{host.pid}/schedstat").read_text().split()[0])
-    all_cpu = lambda: time.clock_gettime_ns(~host.pid << 3 | 2)  # as clock_getcpuclockid() gives
+    twin = os.memfd_create("twin")
+    os.posix_fallocate(twin, 0, size)
+    began = time.thread_time_ns()
+    os.close(twin)
+    whole = time.thread_time_ns() - began
     with connect(export(lab, host.mount)) as connection:
         table = struct.pack("IIQQQQ", 1, 0, 0, size, 0, 0)
         socket.send_fds(connection, [message(SET_MEMORY_TABLE, table)], [memory])
         os.close(memory)
         connection.sendall(message(GET_FEATURES))
         connection.recv(20)
-        flags = re.search(r"guest-ram.*?VmFlags:(.*?)\n", Path(f"/proc/{host.pid}/smaps").read_text(), re.S)
+        mapper, = host.children("atsfs-rings") or [host.pid]
+        flags = re.search(r"guest-ram.*?VmFlags:(.*?)\n", Path(f"/proc/{mapper}/smaps").read_text(), re.S)
         assert "lo" not in flags[1].split(), "the guest's memory must stay free to be swapped"
-        own, whole = cpu(), all_cpu()
+        own = cpu()
     wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
     # The daemon has a copy until its keeper has closed one.
     wait_until(lambda: not has_open(host.pid, "guest-ram") and host.state(), "its last close")
     wait_until(lambda: "closer" not in threads(host.pid), "the freeing")
-    own, whole = cpu() - own, all_cpu() - whole
+    own = cpu() - own
     assert (own < whole / 2) == (not without_guard), (own, whole)
 
 

@@ -19,7 +19,7 @@ from test_guests_sizes import Qemu, create_image
 from test_restart import restart_while_held, start_program  # noqa: F401
 
 from mounted import KiB, MiB, doomed, fails_with, opened, run, succeeds
-from processes import ROOT, program, wait_until
+from processes import ROOT, program, thread_states, wait_until
 
 APPEND = os.O_RDWR | os.O_APPEND
 FALSE_SIZE = 2**46 + 1
@@ -342,8 +342,7 @@ def behind_a_notice(scene):
     """Each notice stands behind another file's, which waits for a page."""
     def a_notice_is_held_up():
         time.sleep(0.05)
-        threads = Path(f"/proc/{scene.host.pid}/task").glob("*/stat")
-        return any(thread.read_text().rsplit(")")[1].split()[0] == "D" for thread in threads)
+        return "D" in thread_states(scene.host.pid)
 
     (scene.peer.mount / "other").write_bytes(b"AAAAAAAA")
     with opened(scene.host.mount / "other") as other:

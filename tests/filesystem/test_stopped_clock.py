@@ -3,11 +3,10 @@
 import struct
 import time
 from contextlib import contextmanager
-from pathlib import Path
 
 from lab_host import Host
 from mounted import run
-from processes import wait_until
+from processes import thread_states, wait_until
 
 LAG_SECONDS = 2
 SAVE = "os.pwrite(f, b'A' * 4096, 0); os.fsync(f)"
@@ -44,8 +43,7 @@ class VirtualHost(Host):
     @contextmanager
     def clock_stopped(self):
         self.pause()
-        threads = Path(f"/proc/{self.pid}/task")
-        wait_until(lambda: all(") T " in stat.read_text() for stat in threads.glob("*/stat")), "every thread to stop")
+        wait_until(lambda: thread_states(self.pid) == {"T"}, "every thread to stop")
         paused = time.monotonic()
         yield
         seconds = int(time.monotonic() - paused) + 2

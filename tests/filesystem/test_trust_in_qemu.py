@@ -1,5 +1,6 @@
 """What QEMU's executable is spared costs no other program its data or its lock."""
 
+import os
 import sys
 
 import pytest
@@ -35,6 +36,38 @@ def test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_data(cast, mon
     assert ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)") == 512
     ours.do("os.close(f)")
     assert (peer.mount / "log").read_bytes()[512::512] == b"PQ"
+
+
+def test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_zeros(cast, monkeypatch):
+    host, peer = cast.lab().hosts
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "executable", str(executable("qemu-io")))
+        ours = cast.program(host.mount)
+    (peer.mount / "log").write_bytes(b"0" * 512)
+    ours.do("f = os.open('log', os.O_RDWR)")
+    cast.program(peer.mount).do("with opened('log', os.O_WRONLY | os.O_APPEND) as f: os.write(f, bytes(512))")
+    assert ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)") == 512
+    ours.do("os.close(f)")
+    assert (peer.mount / "log").read_bytes()[512::512] == b"\0Q"
+
+
+@pytest.mark.parametrize("way", ["asynchronously", "after a plain write"])
+def test_nor_does_it_land_on_those_zeros_if_its_call_cannot_be_seen(cast, monkeypatch, way):
+    host, peer = cast.lab().hosts
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "executable", str(executable("qemu-io")))
+        ours = cast.program(host.mount, imports="floods")
+    theirs = cast.program(peer.mount)
+    ours.do(f"requests = Requests(1, 512, {os.RWF_APPEND})")
+    append = {"asynchronously": "requests.submit(WRITE, f, 0); requests.outcomes()",
+              "after a plain write": "os.pwrite(f, b'1' * 512, 512); os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)"}
+    for name in "abcdefghij":  # at times the kernel hears of the growth before the append
+        (peer.mount / name).write_bytes(b"0" * 512)
+        ours.do(f"f = os.open('{name}', os.O_RDWR | os.O_DIRECT)")
+        theirs.do(f"with opened('{name}', os.O_WRONLY | os.O_APPEND) as f: os.write(f, bytes(1024))")
+        ours.do(append[way]).do("os.close(f)")
+        saved = (peer.mount / name).read_bytes()
+        assert saved[512:1536] == (bytes(512) if way == "asynchronously" else b"1" * 512) + bytes(512)
 
 
 def test_a_guest_that_has_no_lease_keeps_out_a_peers_exclusive_lock(cast):

@@ -1,6 +1,7 @@
 #include "check/views/record_json.h"
 #include "layout/bucket.h"
 #include "layout/file.h"
+#include "layout/former_hosts.h"
 #include "layout/journal.h"
 #include "layout/locks.h"
 #include "layout/region.h"
@@ -17,6 +18,8 @@ constexpr int max_depth = 2;
 constexpr Duration hang = 2h;
 
 Magic magic_of_table(const Geometry& geometry, Sector sector) {
+  if (sector >= former_host_table && sector < former_host_table + former_hosts)
+    return SlotRecord::magic;
   if (sector >= geometry.xattr_table) return XattrRecord::magic;
   if (sector >= geometry.directory_table) return BucketRecord::magic;
   if (sector >= geometry.root_table) return RootPage::magic;

@@ -18,8 +18,9 @@ class BareJourney(Journey):
     def __init__(self, fleet, disk, seed):
         super().__init__(fleet.lab, seed)
         self.fleet, self.disk = fleet, disk
-        self.guest = self.left_over = self.destination = self.excused = None
+        self.guest = self.left_over = self.destination = self.excused = self.last_source = None
         self.sleeper = None  # a stale guest that is left alone until the rightful one has ended
+        self.hosts_of_stale_guests = set()
         self.pool, self.tasks = ThreadPoolExecutor(32), []
 
     @property
@@ -72,6 +73,7 @@ class BareJourney(Journey):
     def migrate(self, host):
         """Returns why it failed, if it did. Some are called off after the switchover."""
         source, image = self.guest, host.mount / "disk"
+        self.last_source = source
         is_called_off = self.tally["attempts"] % 9 == 3
         loses_power = self.tally["attempts"] % 16 == 5  # the side that does not go on
         paused = ["-S"] * (is_called_off or loses_power or self.random.random() < 0.5)
@@ -79,7 +81,7 @@ class BareJourney(Journey):
             undo.callback(self.lab.atsfs, "handoff", image, "--cancel", check=False)
             try:
                 if "locking=off" in self.disk.options:
-                    self.lab.atsfs("handoff", image, "--here", "--from", source.host.name)
+                    self.name_source(source, image)
                 target = self.fleet.target(host, self.disk, arguments=paused, export_options=["--hold"])
                 undo.callback(self.end, target)
                 target.status()
@@ -100,6 +102,15 @@ class BareJourney(Journey):
             self.end(other)  # so a refusal kills the guest
         self.wait_for_progress()
         return ""
+
+    def name_source(self, source, image):
+        try:
+            self.lab.atsfs("handoff", image, "--here", "--from", source.host.name)
+        except RuntimeError as error:
+            if "has two guests" not in str(error) or source.host not in self.hosts_of_stale_guests:
+                raise
+            ticket = self.lab.atsfs("ticket", source.host.mount / "disk", "--process", source.process.pid)
+            self.lab.atsfs("handoff", image, "--here", "--ticket", ticket.stdout.strip())
 
     def cut_power(self, machine):
         """Of its host, which stays away until the guest has gone on without it."""
@@ -133,6 +144,8 @@ class BareJourney(Journey):
             self.wake_sleeper()
         elif f"--unchecked --process {process}'" in self.host.log_text() and self.excused is not self.guest:
             assert not self.is_calm, "a rightful guest was refused with no fault"
+            left_unheard = f"process {self.last_source.process.pid} has left before this host could rejoin"
+            assert left_unheard in self.last_source.host.log_text(), "a rightful guest was refused, and not by D43"
             self.note("rightful guests refused until the logged command", complaint)
             word = ["--here", "--unchecked", "--process", process]
             if self.lab.atsfs("handoff", self.host.mount / "disk", *word, check=False).returncode == 0:
@@ -152,6 +165,8 @@ class BareJourney(Journey):
         """Whatever is left over is stale once the guest has written."""
         self.wait_for_progress()
         stale, self.left_over, self.destination = self.left_over, None, None
+        if stale:
+            self.hosts_of_stale_guests.add(stale.host)
         if stale and not self.sleeper:
             self.sleeper = stale
         elif stale:

@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import os
 import re
+import shutil
 import signal
 import subprocess
 import uuid
@@ -19,14 +20,24 @@ EXPORTED_FILES = Path("/run/libvirt/exports")  # leads to a place of each host's
 BOOT_OFFSETS = itertools.count(100, 100)  # libvirt tells its own labels by the time of the boot
 SYSTEM_PATHS = ["/etc/libvirt", "/run/libvirt", "/var/lib/libvirt", "/var/log/libvirt",
                 "/var/cache/libvirt", "/etc/passwd", "/etc/group"]
+# What libvirt has learned by probing QEMU. It checks these itself, and probes again if they are stale.
+CAPABILITIES, KEPT_CAPABILITIES = "var/cache/libvirt/qemu/capabilities", ROOT / "build/libvirt-capabilities"
 
 # A copy of another lab's mount in here would keep that one from ending. umount(8) would read the
-# mount table again for each, which beside many labs takes most of a minute.
+# mount table again for each, which beside many labs takes most of a minute. A recovery would also
+# search that lab's volume, so no later mount may come in either.
 START = """set -e
-awk -v own="$MOUNT" '$3 ~ /^fuse/ && $2 != own {print $2}' /proc/mounts |
-  xargs python3 -IS -c 'import ctypes, sys
-MNT_DETACH = 2
-for path in sys.argv[1:]: ctypes.CDLL(None).umount2(path.encode(), MNT_DETACH)' || true
+python3 -IS -c 'import ctypes, os, sys
+MNT_DETACH, MS_BIND, MS_PRIVATE = 2, 1 << 12, 1 << 18
+libc, (own, exports, *others) = ctypes.CDLL(None), map(os.fsencode, sys.argv[1:])
+binds = [pair.split(b"=") for pair in others]
+for place, mount in binds: assert libc.mount(mount, place, None, MS_BIND, None) == 0
+for line in 2 * open("/proc/self/mountinfo", "rb").readlines()[::-1]:
+    path = line.split()[4].decode("unicode_escape").encode("latin-1")
+    if b" - fuse" in line:
+        if path != own and path not in dict(binds): libc.umount2(path, MNT_DETACH)
+    elif b" master:" in line and path != exports: libc.mount(None, path, None, MS_PRIVATE, None)
+' "$MOUNT" "$OWN/exports" $OTHERS
 for path in $SYSTEM_PATHS; do mount --bind "$OWN$path" "$path"; done
 mount --bind "$MOUNT" "$VOLUME"
 mount --make-shared "$OWN/exports"
@@ -53,9 +64,10 @@ def child(process, name):
 
 
 class LibvirtHost:
-    """It sees the host's mount at `volume`, a path that all hosts share. Its hook is that of `tree`."""
+    """It sees the host's mount at `volume`, a path that all hosts share. Its hook is that of `tree`.
+    `others` are its mounts of further volumes, by such paths."""
 
-    def __init__(self, host, volume, isolates_qemu=False, tree=ROOT):
+    def __init__(self, host, volume, isolates_qemu=False, tree=ROOT, others=None):
         self.host, self.own = host, host.directory / "libvirt"
         self.uri = f"qemu+unix:///system?socket={self.own}/run/libvirt/libvirt-sock"
         self._write_files(isolates_qemu, tree)
@@ -65,6 +77,7 @@ class LibvirtHost:
         subprocess.run(["mount", "-t", "tmpfs", "--make-shared", "exports", self.exports], check=True)
         Path(f"{self.own}{EXPORTED_FILES}").symlink_to(self.exports)
         environment = {"MOUNT": host.mount, "OWN": self.own, "VOLUME": volume, "NAME": host.name,
+                       "OTHERS": " ".join(f"{place}={mount}" for place, mount in (others or {}).items()),
                        "SYSTEM_PATHS": " ".join(SYSTEM_PATHS),
                        "PATH": f"{Path(host.program).parent}:/usr/sbin:/usr/bin:/sbin:/bin"}
         with open(self.own / "log", "w") as log:
@@ -89,6 +102,9 @@ class LibvirtHost:
         }.items():
             (self.own / "etc" / name).write_text(text)
         (self.own / "var/log/libvirt/qemu").mkdir()
+        (self.own / CAPABILITIES).mkdir(parents=True)
+        for kept in KEPT_CAPABILITIES.glob("*.xml"):
+            shutil.copy(kept, self.own / CAPABILITIES)
         hooks = self.own / "etc/libvirt/hooks/qemu.d"
         hooks.mkdir(parents=True)
         (hooks / "atsfs").symlink_to(tree / "packaging/libvirt/atsfs")
@@ -100,8 +116,16 @@ class LibvirtHost:
         self.process.kill()
         self.process.wait()
         subprocess.run(["umount", "--lazy", self.exports], check=True)
+        self._keep_capabilities()
         for log in (self.own / "log", *self.own.glob("var/log/libvirt/qemu/*.log")):
             print(f"---- {log}\n{log.read_text()[-1500:]}")
+
+    def _keep_capabilities(self):
+        KEPT_CAPABILITIES.mkdir(exist_ok=True)
+        for learned in (self.own / CAPABILITIES).glob("*.xml"):
+            if (text := learned.read_text()).rstrip().endswith("</qemuCaps>"):
+                (draft := KEPT_CAPABILITIES / uuid.uuid4().hex).write_text(text)
+                draft.rename(KEPT_CAPABILITIES / learned.name)
 
     def wait_until_ready(self):
         def ready():

@@ -40,7 +40,7 @@ class LibvirtJourney(Journey):
         return complaint
 
     def settle(self):
-        """The hook goes on only after an I/O error. A `cont` that has failed is the operator's to repeat."""
+        """The domain has <atsfs:resume/>, so it gets no help."""
         libvirt, seen = self.libvirt[self.host], self.console(self.host).stat().st_size
 
         def has_written():
@@ -49,13 +49,10 @@ class LibvirtJourney(Journey):
             synced = [min(map(int, report[:4])) for report in re.findall(PROGRESS, console[seen:])]
             return synced and synced[-1] > synced[0] + 8
 
-        for _ in range(24):
-            try:
-                return wait_until(has_written, "progress", 5)
-            except TimeoutError:
-                if (state := libvirt.virsh("domstate", "--reason", "guest")).startswith("paused"):
-                    self.note("resumes by hand", state + libvirt.attempt("resume", "guest").stderr)
-        raise TimeoutError("the rightful guest does not write")
+        try:
+            wait_until(has_written, "the rightful guest to write", 120)
+        finally:
+            self.diary.append(libvirt.attempt("domstate", "--reason", "guest").stdout.strip())
 
     def fail_over(self, host):
         old, self.host = self.host, host

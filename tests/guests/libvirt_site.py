@@ -3,6 +3,7 @@
 import itertools
 import re
 import subprocess
+from xml.etree import ElementTree
 
 from libvirt_host import LibvirtHost
 from processes import ROOT, wait_until
@@ -26,18 +27,24 @@ EXPORT = """<atsfs:exports xmlns:atsfs='urn:atsfs:libvirt'>
   <atsfs:export image='{image}' socket='{socket}' owner='libvirt-qemu'/></atsfs:exports>"""
 
 
+def has_file(xml, end):
+    """Only the elements count: the comment of a kept XML also names files that QEMU merely has open."""
+    return any(value.endswith(end) for each in ElementTree.fromstring(xml).iter() for value in each.attrib.values())
+
+
 class LibvirtSite:
     """The domain is "vm", and its image "disk". `on_a_socket` makes that raw; otherwise it is qcow2."""
 
-    def __init__(self, stack, lab, on_a_socket=False, trees=None):
+    def __init__(self, stack, lab, on_a_socket=False, trees=None, others=None):
         self.lab, self.on_a_socket = lab, on_a_socket
         self.volume, self.scratch = lab.directory / "vms", lab.directory / "s"
         self._numbers = itertools.count()
         self.volume.mkdir()
         self.scratch.mkdir()
         self.scratch.chmod(0o777)
-        self.hosts = [stack.enter_context(LibvirtHost(host, self.volume, tree=tree))
-                      for host, tree in zip(lab.hosts, trees or itertools.repeat(ROOT))]
+        self.hosts = [stack.enter_context(LibvirtHost(host, self.volume, tree=tree, others=more))
+                      for host, tree, more in zip(lab.hosts, trees or itertools.repeat(ROOT),
+                                                  others or itertools.repeat(None))]
         self.create_image("disk")
         for host in self.hosts:
             host.wait_until_ready()

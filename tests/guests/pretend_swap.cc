@@ -49,7 +49,9 @@ void serve(int faults) {
     pollfd event{faults, POLLIN};
     uffd_msg fault;
     if (poll(&event, 1, 5) != 1 || read(faults, &fault, sizeof fault) != sizeof fault) continue;
-    touches << (pid_t(fault.arg.pagefault.feat.ptid) == getpid() ? "core" : "other") << std::endl;
+    const bool is_core = pid_t(fault.arg.pagefault.feat.ptid) == getpid() &&
+                         std::string_view(program_invocation_name) != "atsfs-ring-proxy";
+    touches << (is_core ? "core" : "other") << std::endl;
     while (exists(directory / "hung")) std::this_thread::sleep_for(5ms);
     swap_in(faults, fault);
   }

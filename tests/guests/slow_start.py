@@ -15,6 +15,16 @@ def takes_no_locks(qemu):
     return any("locking=off" in str(word) for word in qemu.process.args)
 
 
+def is_vouched_for(hosts, qemu):
+    return any(any(host.run_directory.glob(f"vouchers/*-{qemu.process.pid}-*")) for host in hosts)
+
+
+def needs_a_poll(hosts, source, target, is_over_tcp=False):
+    """Only what known issue D12 names. Every other migration must arrive however short it is."""
+    is_paused = "-S" in target.process.args
+    return (takes_no_locks(source) or (is_over_tcp and is_paused)) and not is_vouched_for(hosts, target)
+
+
 def links_seen(hosts, qemu):
     """The long numbers in the daemons' records of it."""
     links = set()

@@ -3,10 +3,14 @@
 import contextlib
 import json
 import os
+import signal
 import stat
 import threading
+import time
 
 import pytest
+from cast import comes_true
+from known_issues import expect, known_issue
 from machines import IO_ERROR, MOUNT, VHOST
 from processes import wait_until
 
@@ -35,6 +39,16 @@ def kill_when_held(san, host, stall):
     host.kill()
     san.fault("drop", host=host.name)
     san.clear(stall)
+
+
+@contextlib.contextmanager
+def without_reconnecting(machine):
+    """Enter while no daemon listens. QEMU 7.2 hangs if it loses another daemon in the handshake (D40)."""
+    machine.process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        machine.process.send_signal(signal.SIGCONT)
 
 
 def assert_goes_on(machine):
@@ -66,14 +80,17 @@ def test_an_orderly_restart_survives_a_peer_taking_the_slot_that_it_left(make_fl
     machine = exported_guest(fleet).start_load()
     peer.stop()
     # Whichever of the two slots is lower, the peer takes this host's in one of the rounds.
-    for _ in range(2):
-        host.stop()
+    host.stop()
+    for is_last in (False, True):
         peer.start()
         host.start()
         machine.wait_for_progress()
         peer.stop()
         host.stop()
-        host.start()
+        with without_reconnecting(machine):
+            host.start()
+            if not is_last:
+                host.stop()
     machine.wait_for_progress().finish_load()
 
 
@@ -131,9 +148,9 @@ def test_a_peer_that_keeps_asking_never_gets_the_image_of_a_restarting_host(make
     asking = threading.Thread(target=keep_asking)
     asking.start()
     try:
-        for _ in range(3):
-            machine.host.kill()
-            machine.host.start()
+        machine.host.kill()
+        with without_reconnecting(machine):
+            machine.host.start().restart().restart()
     finally:
         done.set()
         asking.join()
@@ -356,12 +373,50 @@ def test_a_kill_while_joining_costs_nothing_by_itself(make_fleet, op, skip, time
     machine.host.kill()
     if power_cut:
         san.fault("power-cut", lose="everything")
-    for _ in range(times):
-        stall = san.fault("stall", host="h0", op=op, skip=skip)
-        machine.host.start(wait=False)
-        kill_when_held(san, machine.host, stall)
+    with without_reconnecting(machine):
+        for _ in range(times):
+            stall = san.fault("stall", host="h0", op=op, skip=skip)
+            machine.host.start(wait=False)
+            kill_when_held(san, machine.host, stall)
     machine.host.start()
     assert_goes_on(machine)
+
+
+def test_a_kill_during_the_claim_of_its_image_takes_no_guest_with_it(make_fleet):
+    fleet = make_fleet(hosts=1)
+    san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
+    lease = fleet.lab.json("inspect", fleet.lab.url, "lease", "/disk")["records"][0]["sector"]
+    machine.host.stop()
+    stall = san.fault("stall", host="h0", op="compare_and_write", sectors=f"{lease}+1")
+    machine.host.start(wait=False)
+    san.wait_until_held()
+    time.sleep(3)  # QEMU calls once a second
+    kill_when_held(san, machine.host, stall)
+    machine.host.start()
+    assert_goes_on(machine)
+
+
+@known_issue("QEMU 7.2 never starts its disk again if a handshake fails")
+@pytest.mark.parametrize("ending", ["kill", "stop"])
+def test_nor_does_one_in_the_handshake(make_fleet, ending):
+    fleet = make_fleet(hosts=1)
+    san, machine = fleet.lab.san, guest_with_an_unflushed_write(fleet)
+    notes = fleet.lab.json("inspect", fleet.lab.url, "xattrs", "/disk")["records"]
+    machine.host.kill()
+    with without_reconnecting(machine):
+        machine.host.start()
+        stall = san.fault("stall", host="h0", op="read", sectors=f"{notes[0]['sector']}+{len(notes)}")
+    if ending == "kill":
+        kill_when_held(san, machine.host, stall)
+    else:
+        san.wait_until_held()
+        machine.host.signal(signal.SIGTERM)
+        wait_until(lambda: not machine.socket.exists(), "the export to begin its stop")
+        san.clear(stall)
+        assert machine.host.wait_for_exit() == 0
+    machine.host.start()
+    machine.send(f"{FLUSH}; echo the flush has ended")
+    expect(comes_true(lambda: machine.said("the flush has ended"), 15), "the guest hangs")
 
 
 def test_a_kill_while_joining_does_not_hide_a_takeover(make_fleet):
@@ -381,8 +436,9 @@ def test_a_kill_while_joining_does_not_hide_a_takeover(make_fleet):
 def test_a_restart_flushes_the_guests_writes_for_good(make_fleet):
     fleet = make_fleet(hosts=1)
     machine = guest_with_an_unflushed_write(fleet)
-    machine.host.restart()
     machine.host.kill()
+    with without_reconnecting(machine):
+        machine.host.start().kill()
     fleet.lab.san.fault("power-cut", lose="everything")
     machine.host.start()
     assert_goes_on(machine)

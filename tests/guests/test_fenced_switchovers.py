@@ -1,13 +1,28 @@
 """A migration that fails because its source's host is fenced leaves a guest that can be resumed."""
 
+import contextlib
 import dataclasses
+import re
 import time
+from pathlib import Path
 
 import pytest
 from machines import Disk
+from test_host_failures import urge
+
+from processes import wait_until
 
 QCOW2 = Disk("blockdev", "qcow2", "auto-read-only=on", stops=True)  # as libvirt has it
 WRITE = "echo {} | dd of=/dev/vda bs=4k seek={} conv=sync,fsync oflag=direct"
+HEADER_READ = r"17 \S+ \S+ \S+ 0x0 "  # pread64 at offset 0
+
+
+def waits_for_the_daemon(machine, call=""):
+    for thread in Path(f"/proc/{machine.process.pid}/task").iterdir():
+        with contextlib.suppress(OSError):  # it has ended
+            if "request_wait" in (thread / "wchan").read_text() and re.match(call, (thread / "syscall").read_text()):
+                return True
+    return False
 
 
 def fenced_in_its_switchover(fleet, disk):
@@ -24,11 +39,14 @@ def fenced_in_its_switchover(fleet, disk):
     lab.atsfs("evict", peer.mount, host.name)
     lab.san.fault("stall", host=host.name)  # so that it learns of the fence within QEMU's next call
     host.resume()
-    source.qmp("migrate-continue", {"state": "pre-switchover"})
-    time.sleep(1)
+    # Its answer may wait for the resume, since QEMU holds its big lock from here to the header's read.
+    urge(source, "migrate-continue", {"state": "pre-switchover"})
+    wait_until(lambda: waits_for_the_daemon(source), "QEMU's next call", 120)
+    time.sleep(1)  # the length of the stall
     lab.san.clear()
     host.wait_for_rejoin()
-    time.sleep(1)  # for QEMU to ask for the header
+    wait_until(lambda: waits_for_the_daemon(source, HEADER_READ), "QEMU to ask for the header", 120)
+    time.sleep(1)  # in which the daemon must not give up
     return source
 
 

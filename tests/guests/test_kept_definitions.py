@@ -5,9 +5,9 @@ import os
 import subprocess
 
 import pytest
+from libvirt_site import has_file
 from test_lost_domains import PATIENCE, RESTART, keeps, make_site, running
 
-from known_issues import expect, known_issue
 from mounted import MiB
 from processes import ROOT, wait_until
 
@@ -27,11 +27,11 @@ def kept_file(host, seen_by=None, kind="xml"):
     return (seen_by or host).host.mount / f".domains/{host.host.name}/vm.{kind}"
 
 
-def wait_until_kept(host, text):
+def wait_until_kept(host, text, has=has_file):
     def has_it():
         with contextlib.suppress(OSError):  # the hook replaces the file
             xml = kept_file(host).read_text()
-            return text in xml and xml
+            return has(xml, text) and xml
     return wait_until(has_it, "the hook to keep the present XML", PATIENCE)
 
 
@@ -197,7 +197,6 @@ def test_settings_may_begin_with_a_byte_order_mark(make_site):
     assert running(host) == ["vm"]
 
 
-@known_issue("no lease shows that a disk on other storage has changed")
 def test_nor_is_such_a_base_on_other_storage_booted(make_site):
     site = make_site(2)
     dead, heir = site.hosts
@@ -210,5 +209,5 @@ def test_nor_is_such_a_base_on_other_storage_booted(make_site):
     site.cut_power(dead)
     site.lab.atsfs("evict", heir.host.mount, "h0")
     kept_file(dead, heir).write_text(old)  # as if the host had died sooner
-    site.vm(heir, "recover", "h0")
-    expect(not running(heir), "it runs on the base")
+    refused = site.vm(heir, "recover", "h0")
+    assert not running(heir) and refused.returncode == 1 and "vdb is on other storage" in refused.stdout

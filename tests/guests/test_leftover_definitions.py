@@ -77,7 +77,6 @@ def test_a_domain_that_comes_back_paused_to_where_it_was_lost_is_recovered_again
     assert site.vm(heir, "recover", "h0").returncode == 0 and running(heir) == ["vm"]
 
 
-@known_issue("a guest that has arrived paused has no lease, and its handoff lasts a minute")
 def test_no_other_host_deletes_the_disk_of_a_paused_arrival(make_site):
     site = make_site(2)
     first, second = site.hosts
@@ -89,7 +88,7 @@ def test_no_other_host_deletes_the_disk_of_a_paused_arrival(make_site):
         with contextlib.suppress(OSError):
             disk.unlink()
         time.sleep(1)
-    expect(disk.exists(), "the disk is gone")
+    assert disk.exists(), "the disk is gone"
 
 
 @pytest.mark.timeout(2400)  # it may build that release
@@ -110,5 +109,5 @@ def test_a_domain_that_an_older_host_failed_to_start_is_left_to_a_newer(make_lab
         assert "qcow2" in site.vm(unfit, "recover", "h0").stdout
         lab.wait_for_release("disk")
         done = site.vm(fit, "recover", "h0")
-        assert running(fit) or (done.returncode == 1 and "virsh create" in done.stdout), done.stdout
+        assert running(fit) or (done.returncode == 1 and "define and start" in done.stdout), done.stdout
         expect(running(fit), done.stdout)

@@ -175,7 +175,7 @@ def migration_hook(target, xml):
     """Its complaint. The source's libvirt would wait for its stalled mount before it came to this."""
     (target.own / "arriving.xml").write_text(xml)
     done = subprocess.run(
-        target.inside("sh", "-c", '"$0" guest migrate begin - <"$1" && "$0" guest prepare begin - <"$1"',
+        target.inside("sh", "-c", '"$0" guest migrate begin - <"$1" >"$1~" && "$0" guest prepare begin - <"$1~"',
                       ROOT / "packaging/libvirt/atsfs", target.own / "arriving.xml"),
         text=True, capture_output=True, env={"PATH": f"{os.path.dirname(target.host.program)}:/usr/bin"})
     assert done.returncode != 0

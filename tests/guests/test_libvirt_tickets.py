@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from libvirt_site import AS_SHARED, TUNNEL, LibvirtSite
+from libvirt_site import AS_SHARED, TUNNEL, LibvirtSite, has_file
 from processes import wait_until
 
 both_ways = pytest.mark.parametrize("on_a_socket", [False, True], ids=["file", "socket"])
@@ -198,7 +198,7 @@ def test_a_dead_hosts_guest_is_started_on_the_disk_that_it_had_last(make_site):
         def is_so():
             with contextlib.suppress(OSError):  # the hook replaces the file
                 found = {path.parent.name: path.read_text() for path in kept.glob("*/vm.xml")}
-                are_current = all("/top" in xml for xml in found.values())
+                are_current = all(has_file(xml, "/top") for xml in found.values())
                 return are_current and list(found) == [host.host.name for host in hosts]
         wait_until(is_so, "the hook to keep the present XML")
 

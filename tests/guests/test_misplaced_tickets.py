@@ -76,6 +76,6 @@ def test_a_word_from_an_earlier_attempt_does_not_cost_a_paused_target_its_disk(c
     writing(source, "B")
     target = paused_target(cast, blockdev(there, locking=locking))
     time.sleep(2)  # for its daemon to find that no source has that ticket
-    assert source.migrates_to(target, tcp_address())
+    assert source.migrates_to(target, tcp_address(), has_a_stale_word=True)
     source.quit()
     assert not target.qmp("cont") and target.writes("C", MiB)

@@ -2,7 +2,6 @@
 
 import pytest
 from cast import create, fence, vouch
-from known_issues import expect, known_issue
 from mounted import MiB
 from tpm_guest import TpmGuest, set_up
 
@@ -138,11 +137,29 @@ def test_on_an_export_it_waits_out_a_takeover(cast):
     assert site.boot(here).counter() == 2
 
 
-@known_issue("two swtpms that open one path map the same pages")
+@either_way
+def test_a_second_tpm_cannot_map_the_same_pages(cast, exported):
+    site = Site(cast, exported)
+    here = site.lab.hosts[0]
+    target = site.target(here, here)
+    assert not site.guest.qemu.migrates_to(target.qemu)
+    assert "another swtpm has this state open" in here.log_text()
+    target.kill()
+    site.guest.qemu.qmp("cont")
+    assert site.guest.counts()
+    site.guest.kill()
+    assert site.boot(here).counter() == 2
+
+
 def test_a_source_saves_nothing_over_a_target_on_its_own_host(cast):
     site = Site(cast, exported=True)
     here = site.lab.hosts[0]
+    site.states[here] = here.directory / "second"
+    site.lab.atsfs("export", here.mount / "tpm", "--file", site.states[here], "--hold")
     target = site.target(here, here)
     assert site.guest.qemu.migrates_to(target.qemu)
     assert target.counts() and target.counts()
-    expect(not site.guest.counts(), "the source has saved over its target")
+    assert not site.guest.counts()
+    site.guest.kill()
+    target.kill()
+    assert site.boot(here).counter() == 3

@@ -68,6 +68,8 @@ def test_its_crashed_volume_and_its_streams_are_read_whole(cast, tmp_path):
     assert image.read_bytes() == b"C" * 4096 + second[4096:]
     for letter, content in ("A", b"A" * MiB), ("B", second):
         assert image.with_name(f"disk@{letter}").read_bytes() == content
+        if letter == "B":  # it changes the size
+            lab.atsfs("upgrade", host.mount)
         with open(tmp_path / letter, "rb") as stream:
             subprocess.run([host.program, "receive", host.mount / "copy"], stdin=stream, check=True)
         assert (host.mount / "copy").read_bytes() == content

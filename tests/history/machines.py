@@ -58,6 +58,11 @@ def wait_at_the_gate(folder):
     return Settings.load(folder)
 
 
+def digest_options(settings):
+    """An array of varied manner leaves the digests out of most sessions."""
+    return ["--allow-no-digests"] * ("varied_manner" in array_profiles.draw(settings))
+
+
 class Daemon(Host):
     """A host that is started again when it ends, as a service manager would do."""
 
@@ -110,8 +115,9 @@ class HostMachine(contextlib.ExitStack):
         super().__init__()
         self.settings, self.folder = settings, Path(folder)
         self.recorder = Recorder(folder, "machine", Clock(settings.time_server))
+        terms = digest_options(settings)
         self.daemons = {
-            name: Daemon(name, url, folder, settings.mount_options(name)) for name in names
+            name: Daemon(name, url, folder, settings.mount_options(name) + terms) for name in names
         }
         self.nemesis = HostNemesis(settings, self.recorder, self.daemons)
         self._clients, self._gates, self._stopped = {}, [], threading.Event()
@@ -241,7 +247,7 @@ class ArrayMachine(contextlib.ExitStack):
 @contextlib.contextmanager
 def inspection(settings, folder, url):
     recorder = Recorder(folder, inspector.NAME, Clock(settings.time_server))
-    host = Host(inspector.NAME, url, Path(folder, inspector.NAME))
+    host = Host(inspector.NAME, url, Path(folder, inspector.NAME), digest_options(settings))
     try:
         host.start()
         with Mount(recorder, str(host.mount)) as mount:

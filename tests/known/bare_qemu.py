@@ -9,7 +9,7 @@ from pathlib import Path
 
 from guest import PATIENCE_SECONDS
 from processes import wait_until
-from slow_start import CRAWL, takes_no_locks, until_connection_is_seen
+from slow_start import CRAWL, needs_a_poll, until_connection_is_seen
 
 DEVICE = ["-device", "virtio-blk-pci,id=disk,drive=top"]
 
@@ -94,12 +94,12 @@ class BareQemu:
         said = self.request(f"read -P {ord(letter)} {offset} 4k")
         return "read 4096" in said and "failed" not in said
 
-    def migrates_to(self, target, uri=None):
+    def migrates_to(self, target, uri=None, has_a_stale_word=False):
         """Whether both call the migration completed. The target may yet fail to run."""
         uri = uri or f"unix:{target._directory.name}/migration"
-        needs_a_poll = takes_no_locks(self) or not uri.startswith("unix:")
-        self.qmp("migrate-set-parameters", **{"max-bandwidth": CRAWL if needs_a_poll else 10**10})
-        with until_connection_is_seen(target._hosts, self, target) if needs_a_poll else contextlib.nullcontext():
+        crawls = has_a_stale_word or needs_a_poll(target._hosts, self, target, not uri.startswith("unix:"))
+        self.qmp("migrate-set-parameters", **{"max-bandwidth": CRAWL if crawls else 10**10})
+        with until_connection_is_seen(target._hosts, self, target) if crawls else contextlib.nullcontext():
             refusal = target.qmp("migrate-incoming", uri=uri) or self.qmp("migrate", uri=uri)
         self.qmp("migrate-set-parameters", **{"max-bandwidth": 10**10})
         if refusal:

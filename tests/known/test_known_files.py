@@ -5,26 +5,14 @@ import os
 import signal
 import time
 
-from cast import outcome, place_of_write
-from lab_host import RESTART
+from cast import outcome
 
 from known_issues import expect, known_issue
-from mounted import MiB, allocated
+from mounted import MiB
 from processes import wait_until
 
 LAG_SECONDS = 2
 SAVE = "os.pwrite(f, b'{}' * 4096, 0); os.fsync(f)"
-
-
-@known_issue("after a takeover, a reservation looks like what an interrupted truncate has left")
-def test_a_reservation_outlives_a_crash(cast):
-    lab = cast.lab()
-    host, peer = lab.hosts
-    cast.holder(host.mount / "file").do(SAVE.format("A")).do("fallocate(f, KEEP_SIZE, 0, 64 * MiB); os.fsync(f)")
-    host.kill()
-    lab.atsfs("evict", peer.mount, host.name)
-    cast.holder(peer.mount / "file").do(SAVE.format("B"))
-    expect(allocated(peer.mount / "file") >= 64 * MiB, "the reserved space is gone")
 
 
 @known_issue("the kernel grants a directory's lock by itself")
@@ -94,17 +82,3 @@ def test_a_slow_reader_is_not_starved_by_a_peer_that_keeps_trimming(cast):
     writer.begin("while True: os.pwrite(f, b'y' * 100, 2 * MiB); os.ftruncate(f, MiB)")
     lab.san.fault("slow", host=peer.name, op="read", delay="10ms")
     expect(outcome(reader, "answer = os.pread(f, 1, 0)") == b"x", "bytes that never change cannot be read")
-
-
-@known_issue("a request that sixteen daemons have not survived is taken to have killed them")
-def test_a_stalled_write_outlasts_seventeen_restarts(cast):
-    lab = cast.lab(hosts=1)
-    host = lab.hosts[0]
-    writer = cast.holder(host.mount / "disk").do("os.pwrite(f, bytes(28672), 0)")
-    stall = lab.san.fault("stall", host.name, op="write", sectors=f"{place_of_write(lab, 28672)}+8")
-    writer.begin("os.pwrite(f, b'x' * 4096, 0)")
-    lab.san.wait_until_held()
-    for _ in range(17):
-        host.kill_daemon(RESTART).start()
-    lab.san.clear(stall)
-    expect(writer.answer() is None, "the write failed")

@@ -45,31 +45,3 @@ def test_a_restart_beside_a_silent_path_is_quick(cast):
     time.sleep(10)
     begin(host, f"kill -USR2 {DAEMON} && " + SAVE.format("/mnt"))
     expect(ends(host, 20), "the host has no daemon")
-
-
-def writes_after_sixteen_paths_have_gone(cast):
-    lab = array(cast, portals=16, format_options=["--skip-qualify"])
-    host = mapped(cast, lab)
-    assert host.start()
-    host.wait_for_paths([True] * 16)
-    outage = lab.san.fault("cut-off", host=NAME)
-    time.sleep(1)
-    host.run("for disk in /sys/block/sd?; do echo 1 > $disk/device/delete & done; sleep 1; "
-             "iscsiadm -m node --logoutall=all; true")
-    host.wait_until("! ls /sys/block/sd?")
-    host.disks = []
-    host.update_map()
-    time.sleep(3)
-    lab.san.clear(outage)
-    host.log_in(lab.san.urls[0])
-    host.update_map()
-    begin(host, SAVE.format("/mnt"))
-    return ends(host)
-
-
-@known_issue("removed paths keep their places until a new one works")
-def test_sixteen_paths_can_all_go_and_come_back(cast):
-    """One time in eight, a path goes while another still seems to work, and so gives up its place."""
-    for _ in range(4):
-        with cast:  # which ends this try's emulated host
-            expect(writes_after_sixteen_paths_have_gone(cast), "a write hangs")

@@ -1,17 +1,21 @@
 """What the mending of a lost page still costs."""
 
+import os
+
+import pytest
 from bare_qemu import drive
-from cast import comes_true, create, outcome
+from cast import comes_true, create
 from filesystem.test_mending import spoil
 from known_issues import expect, known_issue
+from mounted import run
+from processes import program, wait_until
 
 SAVE = "os.pwrite(f, b'A' * 4096, 0); os.fsync(f)"
-OPEN_AND_SAVE = f"f = os.open('image', os.O_RDWR); {SAVE}"
 
 
-@known_issue("only its slot shows a restarted daemon that the LUN has not gone back")
-def test_a_restart_beside_a_bad_slot_keeps_the_guests(cast):
-    lab = cast.lab(grace="4s", stale_window="30s")
+@known_issue("only its slot, or a peer's copy, shows a restarted daemon that the LUN has not gone back")
+def test_a_lone_hosts_restart_beside_a_bad_slot_keeps_the_guests(cast):
+    lab = cast.lab(hosts=1, grace="4s", stale_window="30s")
     host = lab.hosts[0]
     guest = cast.qemu(drive(create(host.mount / "image")))
     assert guest.writes("A", 0)
@@ -21,38 +25,88 @@ def test_a_restart_beside_a_bad_slot_keeps_the_guests(cast):
     expect(not comes_true(lambda: "guests cannot go on" in host.log_text(), 30), "it gives its guests up")
 
 
-@known_issue("a host that cannot read its slot can ask nobody")
-def test_one_hosts_long_read_error_fences_no_paused_peer(cast):
-    lab = cast.lab(hosts=3, grace="4s", stale_window="120s")
-    well, misreading, paused = lab.hosts
+@known_issue("no other host shows that the slots can be read")
+def test_the_only_running_hosts_read_error_fences_no_paused_peer(cast):
+    lab = cast.lab(grace="4s", stale_window="120s")
+    misreading, paused = lab.hosts
     page = lab.json("inspect", lab.url, "slot", paused.name)["records"][0]["sector"] // 8 * 8
     paused.pause()
     cast.callback(paused.resume)
     lab.san.fault("medium-error", host=misreading.name, op="read,compare_and_write", sectors=f"{page}+8", seconds=9)
-    expect(not comes_true(lambda: "took over" in well.log_text() + misreading.log_text(), 40), "a host is fenced")
+    expect(not comes_true(lambda: "took over" in misreading.log_text(), 40), "a host is fenced")
 
 
-@known_issue("a handoff is copied only at the next heartbeat, and never by a host that does not mend")
-def test_a_handoff_outlasts_a_host_that_had_not_copied_it(cast):
-    lab = cast.lab(hosts=3, stale_window="8s")
-    source, target, third = lab.hosts
-    cast.holder(source.mount / "image").do(SAVE).do("os.close(f)")
-    lab.wait_for_release("image")
-    (third.mount / "image").stat()
-    first = lab.json("inspect", lab.url, "xattrs", "/image")["records"][0]["sector"]
-    lab.san.fault("medium-error", host=source.name, op="compare_and_write", sectors=f"{first}+4")
-    lab.atsfs("handoff", source.mount / "image", "--to", target.name, "--name-only")
-    source.kill()
-    spoil(lab, "lease", "/image")
-    expect(outcome(cast.program(third.mount), OPEN_AND_SAVE, 120), "a third host has written")
+@known_issue("a page that one host cannot read may be sound, and to pass it would lose its records")
+def test_a_map_page_that_is_unreadable_in_both_copies_holds_up_no_takeover(cast):
+    lab = cast.lab(stale_window="3s")
+    host, peer = lab.hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    wait_until(lambda: host.counters()["journal_used_bytes"] == 0, "the checkpoint")
+    for copy in lab.json("inspect", lab.url, "root", "/image")["records"]:
+        lab.san.fault("medium-error", sectors=f"{copy['sector']}+8")
+    guest.do("os.pwrite(f, b'B' * 4096, MiB)")
+    host.kill()
+    expect(comes_true(lambda: peer.counters()["takeovers"], 15), "the host is not taken over")
 
 
-@known_issue("only the holder of a lease writes a map")
-def test_a_bad_copy_of_a_map_page_is_written_again(cast):
-    lab = cast.lab(hosts=1, size="4G")
-    host, = lab.hosts
-    (host.mount / "image").write_bytes(b"data")
-    lab.wait_for_release("image")
-    spoil(lab, "root", "/image")
-    lab.atsfs("check", host.mount, "--repair", "--yes", check=False)
-    expect("degraded_mirror" not in lab.atsfs("check", lab.url, "--json", check=False).stdout, "it stays bad")
+def expect_green(scenario, failure):
+    done = run(program("atsfs-sim"), "scenario", scenario, check=False)
+    assert done.returncode == 0 or failure in done.stderr, done.stderr
+    expect(done.returncode == 0, done.stderr)
+
+
+@pytest.mark.compute
+@known_issue("the table of former hosts has room for 56")
+def test_an_absent_host_is_remembered_however_many_are_absent():
+    expect_green("an_absent_host_is_remembered_however_many_are_absent", "it was forgotten")
+
+
+@pytest.mark.compute
+@known_issue("a leaf that differs from the journal may be a later holder's, since a release can lack its record")
+def test_a_writer_that_dies_in_a_checkpoint_is_taken_over_with_no_lease():
+    expect_green("a_writer_that_dies_in_a_checkpoint_is_taken_over_with_no_lease", "is not taken over")
+
+
+@known_issue("a restart cannot wait for a record whose mending would wait for the restart")
+def test_a_lock_outlasts_a_restart_that_long_misreads_its_record(cast):
+    lab = cast.lab()
+    home, _ = lab.hosts
+    holder = cast.holder(home.mount / "file").do("import fcntl; fcntl.flock(f, fcntl.LOCK_EX)")
+    sector = lab.json("inspect", lab.url, "locks", "/file")["records"][0]["sector"]
+    home.kill_daemon()
+    lab.san.fault("medium-error", host=home.name, op="read", sectors=f"{sector}+1", seconds=8)
+    home.start()
+    expect(holder.ask("os.pwrite(f, b'A', 0)") == 1, "its holder gets an error")
+
+
+@known_issue("nothing shows what an absent host held")
+def test_a_mended_lock_record_gives_no_hold_to_a_host_that_had_none(cast):
+    lab = cast.lab()
+    home, gone = lab.hosts
+    (home.mount / "base").write_bytes(b"b")
+    lab.atsfs("snapshot", "create", home.mount / "base@gold")
+    gone.kill()
+    lab.atsfs("evict", home.mount, gone.name)
+    spoil(lab, "locks", "/base")
+    said = lab.atsfs("snapshot", "delete", home.mount / "base@gold", check=False).stderr
+    expect("is in use" not in said, said)
+
+
+@known_issue("a slot that has been mended and swept does not say that its share was not counted")
+def test_df_is_right_or_unknown_on_a_host_that_mounts_between_the_mending_of_slots_and_regions(cast):
+    lab = cast.lab(hosts=0, size="4G", stale_window="8s", format_options=["--max-hosts", "16"])
+    host = lab.add_host()
+    (host.mount / "image").write_bytes(b"d" * (24 << 20))
+    before = os.statvfs(host.mount)
+    host.stop()
+    region = lab.json("inspect", lab.url, "region", "0")["records"][0]["sector"]
+    lab.san.fault("medium-error", sectors=f"{region}+8")
+    cast.callback(lab.san.clear)
+    spoil(lab, "slot", host.name)
+    host.start()
+    wait_until(lambda: "mended the host slots" in host.log_text(), "the slots are mended", 240)
+    joiner = lab.add_host()
+    found = os.statvfs(joiner.mount)
+    for each in (host, joiner):
+        each.kill()
+    expect(found.f_blocks == 0 or found.f_bfree == before.f_bfree, "df is wrong")

@@ -1,9 +1,7 @@
 """Open bugs of keys and resets."""
 
-import shutil
-
-from cast import comes_true
 from kernel_host import NAME
+from test_keys_of_the_last_boot import boot_again, lab_with_a_full_lun
 from test_known_kernel_devices import array, mapped
 
 from known_issues import expect, known_issue
@@ -33,16 +31,10 @@ def test_a_takeover_beside_a_write_on_kernel_paths_resets_the_lun_once(cast):
     expect(resets() - before <= 1, "its own reset led to another")
 
 
-@known_issue("only a session with a key can remove one, and a boot has new initiator names")
-def test_a_host_boots_although_dead_hosts_keys_fill_the_lun(cast):
-    lab = cast.lab(hosts=1)
-    (host,) = lab.hosts
-    host.remove()
-    shutil.rmtree(host.run_directory, ignore_errors=True)
-    lab.san.options.append(f"--max-registrations={len(lab.san.status()['registrations'])}")
-    lab.san.restart()
-    host.start(wait=False)
-    assert comes_true(lambda: host.is_mounted() or "no room for the key" in host.log_text(), 120)
+@known_issue("such an array lists no ISID, so a live twin would not notice the login that takes its key")
+def test_a_host_boots_although_keys_of_whole_names_fill_the_lun(cast):
+    lab, host = lab_with_a_full_lun(cast, reservations="initiator")
+    boot_again(lab, host)
     has_mounted = host.is_mounted()
     host.kill()
     expect(has_mounted, "it has no room for a key")

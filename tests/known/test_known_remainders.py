@@ -1,16 +1,11 @@
 """Open bugs of which the usual case is mended, and has a passing test elsewhere."""
 
-import sys
-
 import pytest
 from bare_qemu import blockdev
 from cast import comes_true, name_successor
-from check.test_restored_superblock import atsfs
-from imitation import executable
 from known_issues import expect, known_issue
-from mounted import MiB, run
+from mounted import MiB
 from processes import wait_until
-from san import San
 from test_known_arrays import FIRST_JOURNAL
 from test_known_hosts import SAVE
 from test_quick_migrations import send_unseen
@@ -41,25 +36,3 @@ def test_one_copy_of_an_unfilled_journal_is_enough_for_a_takeover(cast):
     lab.san.fault("medium-error", op="read", sectors=f"{FIRST_JOURNAL}+2040")
     host.kill()
     expect(comes_true(lambda: peer.counters()["takeovers"], 20), "the host is not taken over")
-
-
-@known_issue("the request is the same as QEMU's write into space that a peer has added")
-def test_an_append_by_an_executable_named_like_qemu_keeps_a_peers_zeros(cast, monkeypatch):
-    host, peer = cast.lab().hosts
-    with monkeypatch.context() as patch:
-        patch.setattr(sys, "executable", str(executable("qemu-io")))
-        ours = cast.program(host.mount)
-    (peer.mount / "log").write_bytes(b"0" * 512)
-    ours.do("f = os.open('log', os.O_RDWR)")
-    cast.program(peer.mount).do("with opened('log', os.O_WRONLY | os.O_APPEND) as f: os.write(f, bytes(512))")
-    assert ours.ask("os.pwritev(f, [b'Q' * 512], 0, os.RWF_APPEND)") == 512
-    ours.do("os.close(f)")
-    expect((peer.mount / "log").read_bytes()[512::512] == b"\0Q", "the peer's append is overwritten")
-
-
-@known_issue("where the array does not say what is unmapped, only samples are read")
-def test_format_finds_data_between_its_samples(tmp_path):
-    with San(tmp_path, size="1G") as san:
-        run("qemu-io", "-f", "raw", "-c", f"write -P 0 0 {90 * MiB}", "-c", f"write -P 7 {82 * MiB + 600 * 512} 512",
-            san.url)
-        expect(atsfs("format", san.url).returncode != 0, "the data is gone")

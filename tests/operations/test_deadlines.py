@@ -30,6 +30,12 @@ def test_the_grace_is_never_longer_than_the_window(make_lab):
     assert deadlines(lab) == (3, 3)
 
 
+@pytest.mark.parametrize("option", ["--grace", "--stale-window"])
+def test_a_deadline_of_zero_is_not_taken_for_an_upgrade(make_lab, option):
+    lab = make_lab(hosts=0, size="4G")
+    assert "cannot be 0" in refusal(lab, "upgrade", lab.url, option, "0s")
+
+
 def test_the_deadlines_can_be_changed(make_lab):
     lab = make_lab(hosts=2, size="4G", stale_window="3s")
     first, second = lab.hosts

@@ -187,8 +187,10 @@ def test_info_du_and_ls_tell_of_images_and_their_snapshots(make_lab):
     def usage(*arguments):
         return {row.pop("path"): list(row.values()) for row in lab.json("du", *arguments)["directories"]}
 
-    assert usage(peer.mount) == {"/": [41 * GiB + 1, 4 * MiB, None, 3, 1, 0],
-                                 "/acme": [41 * GiB, 3 * MiB, 2 * GiB, 2, 1, 0]}
+    lab.wait_for_release("acme/web/disk.raw")
+    maps = lab.json("quota", customer)["used_bytes"] - 3 * MiB
+    assert usage(peer.mount) == {"/": [41 * GiB + 1, 4 * MiB, None, 3, 1, 0, maps],
+                                 "/acme": [41 * GiB, 3 * MiB, 2 * GiB, 2, 1, 0, maps]}
     assert list(usage(customer)) == ["/acme", "/acme/web"] and list(usage(customer, "-d", 0)) == ["/acme"]
     assert "no image" in lab.atsfs("info", customer, check=False).stderr
 

@@ -132,7 +132,7 @@ class Story:
     def start_and_migrate(self):
         self.first.copy_in(assemble_guest(self.site.directory))
         self.first.run("truncate -s 1G guest.raw; cp guest.raw web.raw; cp guest.raw db.raw")
-        together(self.follow, ["Start a VM", "A faster disk"])
+        together(self.follow, ["Start a VM", "A disk on a socket"])
         self.expect_running(self.first)
         # AppArmor confines libvirtd and both QEMUs, or the hook would prove nothing.
         labels = self.first.run("ps -o label= -C libvirtd,qemu-system-x86_64")

@@ -7,7 +7,7 @@ import re
 import pytest
 from backups import atsfs, names, take, write_at
 from mounted import MiB, run
-from processes import ROOT, program
+from processes import ROOT, program, wait_until
 
 # Each call of a tool is a step, and so is each rename, write or unlink by `atsfs receive`.
 TOOL = """#!/bin/bash
@@ -80,6 +80,20 @@ def test_the_night_after_an_interruption_is_backed_up(operator):
         if code == 0:
             break
     assert step > 12 and "by-hand" in names(operator.image)
+
+
+@pytest.mark.parametrize("signal", ["KILL", "TERM"])
+def test_a_job_that_is_killed_thaws_its_guest(operator, signal):
+    frozen = operator.steps.with_name("frozen")
+    (operator.tools / "cat").write_text(f"#!/bin/sh\ntouch {frozen}.awaited; exec /bin/cat")
+    (operator.tools / "cat").chmod(0o755)
+    (operator.tools / "virsh").write_text(f"""#!/bin/bash
+[ $1 = domfsthaw ] && exec mv {frozen} {frozen}.thawed
+for _ in $(seq 600); do [ -e {frozen}.awaited ] || sleep 0.1; done  # a real one is slower than a shell
+touch {frozen}; kill -{signal} 0
+""")
+    assert operator.night() != 0
+    wait_until(frozen.with_suffix(".thawed").exists, "the thaw", 60)
 
 
 def test_nights_that_fail_leave_no_pile_of_snapshots(operator):

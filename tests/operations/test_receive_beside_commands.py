@@ -54,7 +54,8 @@ def test_a_receive_that_fails_after_its_commit_says_so(make_lab):
         assert names(copy) == ["old"] or "'new' was received" in said or "may have been received" in said, said
 
 
-def test_a_group_that_waits_for_a_receive_keeps_no_other_image(make_lab):
+@pytest.mark.parametrize("is_beginning", [False, True])
+def test_a_group_that_waits_for_a_receive_keeps_no_other_image(make_lab, is_beginning):
     lab = make_lab(size="16G", grace="600s", stale_window="600s")
     host, peer = lab.hosts
     (host.mount / "group").mkdir()
@@ -67,7 +68,11 @@ def test_a_group_that_waits_for_a_receive_keeps_no_other_image(make_lab):
 
     with Receiver(copy, send(f"{image}@new", "old")) as receiver:
         past_the_journals = lab.json("inspect", lab.url, "root", "/group/copy")["records"][-1]["sector"] + 8
-        assert receiver.go_on_for(lab, host, 32, count=1, sectors=f"{past_the_journals}+{2**30}")
+        if is_beginning:
+            table = lab.json("inspect", lab.url, "snapshots", "/group/copy")["records"][0]["sector"]
+            assert receiver.go_on_for(lab, host, 0, count=1, sectors=f"{table}+8")
+        else:
+            assert receiver.go_on_for(lab, host, 32, count=1, sectors=f"{past_the_journals}+{2**30}")
         lab.wait_for_release("group/other")
         before = tenure()
         with subprocess.Popen([host.program, "snapshot", "create", "-r", f"{copy.parent}@all"]) as group:

@@ -1,5 +1,6 @@
 """`atsfs receive` onto an image of a volume is all or nothing, whatever happens meanwhile."""
 
+import contextlib
 import errno
 import itertools
 import os
@@ -225,3 +226,15 @@ def test_nothing_shows_through_a_full_stream(here, there, is_a_clone):
         image.write_bytes(b"".join(pieces))
         receive(copy, send(take(image, name)))
         assert content(copy) == content(there / copy.name) == content(f"{copy}@{name}") == content(image)
+
+
+def test_a_relative_resize_never_adds_to_the_size_from_before_a_receive(make_lab):
+    site = Site(make_lab)
+    with site.halfway(count=1) as receiver:
+        with subprocess.Popen([site.peer.program, "resize", site.seen, f"+{2 * SIZE - 17}"]) as resize:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                resize.wait(60)  # It gives up sooner, unless it has got past the receive's lock.
+            site.lab.san.clear()
+        assert receiver.outcome() == (0, "")
+    assert (resize.returncode, os.stat(site.seen).st_size) == (1, SIZE)
+    site.has(site.new, "old", "new")

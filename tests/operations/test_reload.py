@@ -61,6 +61,16 @@ def test_a_reload_refuses_settings_with_which_no_daemon_starts(make_lab):
         assert os.listdir(mount) == []
 
 
+def test_a_reload_refuses_another_run_directory(make_lab):
+    lab = make_lab(hosts=0, size="1G")
+    with reloading(lab) as (mount, reload):
+        for directory in (lab.directory / "other", None):
+            result = reload({"run-directory": directory}, "--check")
+            assert result.returncode == 1 and "run directory" in result.stderr
+        assert reload({"run-directory": f"{lab.directory}/./run/"}).returncode == 0
+        assert os.listdir(mount) == []
+
+
 def test_a_reload_refuses_a_url_that_leads_nowhere(make_lab):
     lab, other = make_lab(hosts=0, size="1G"), make_lab(hosts=0, size="1G")
     typo = lab.url.replace("iqn.", "iqn.typo")
@@ -106,3 +116,8 @@ def test_a_reload_takes_settings_whose_url_was_given_on_the_command_line(make_la
         lab.atsfs("restart", "--config", config)
     finally:
         unmount(mount, config)
+
+
+def test_no_file_of_settings_can_restore_the_reservation_at_every_start(make_lab):
+    with reloading(make_lab(hosts=0, size="1G")) as (_, reload):
+        assert "on the command line, for one mount" in reload({"restore-reservation": "true"}, "--check").stderr

@@ -4,4 +4,4 @@ atsfs_library(atsfs_simulation PARTS users faults crashes LINK atsfs_simulated_c
 
 file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cc)
 add_executable(atsfs-sim main.cc ${scenarios})
-target_link_libraries(atsfs-sim PRIVATE atsfs_simulation CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(atsfs-sim PRIVATE atsfs_simulation atsfs_guest_io CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -1,5 +1,7 @@
 #include "tests/simulation/stage.h"
 
+#include "volume/plan.h"
+
 #include <algorithm>
 
 namespace atsfs::sim {
@@ -23,6 +25,12 @@ void fit_array(ClusterOptions& options, uint64_t regions) {
       Geometry(0, shape.make_room_for_journals()).first_data_block.value * block_bytes;
   options.array.bytes = metadata_bytes + regions * format.region_bytes;
   format.max_bytes = options.array.bytes + regions * format.region_bytes;
+  // The format rounds large journals up, which can leave too few regions for a volume.
+  VirtualTime world(0);
+  while (failed_with(plan_volume(world, format, options.array.bytes), Code::no_space)) {
+    options.array.bytes += format.region_bytes;
+    format.max_bytes += format.region_bytes;
+  }
 }
 
 ClusterOptions small_cluster(uint64_t seed, size_t hosts) {

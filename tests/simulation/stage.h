@@ -13,7 +13,7 @@ namespace atsfs::sim {
 ClusterOptions small_cluster(uint64_t seed, size_t hosts);
 // Two hosts, and a protected cache.
 ClusterOptions with_workers(uint64_t seed, uint8_t workers = 1);
-// Sizes the LUN for exactly so many regions.
+// Sizes the LUN for so many regions, less up to a 32nd of the journals if those are over 32 MiB.
 void fit_array(ClusterOptions& options, uint64_t regions);
 
 class Stage {

@@ -70,6 +70,10 @@ class Relay:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self.connections.append(Connection(client, server))
 
+    def limit_buffers(self, size):
+        """Of later connections, for what their hosts send."""
+        self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
+
     def close(self):
         ends = [end for each in self.connections for end in (each.client, each.server)]
         for end in [self._listener, *ends]:

@@ -16,6 +16,7 @@ class Machine(Host):
     def __init__(self, name, url, directory, initiator, options=(), without_guard="", older=None):
         super().__init__(name, url, directory, ["--initiator-name", NAME.format(initiator), *options])
         atsfs = program("atsfs", ROOT / "build-hooks/bin" if without_guard else older)
+        self.is_older = bool(older)
         self.environment = {"ATSFS_REMOVE_GUARD": without_guard}
         mounts = ""
         for own, place in FOLDERS.items():

@@ -280,17 +280,6 @@ def test_the_log_says_what_a_restart_at_another_group_needs(make_lab):
         assert "daemon once the array admits a further NAME:pathN" in host.log_text()
 
 
-@known_issue("a name stays bound to a portal group that no login can reach")
-def test_a_host_mounts_again_after_its_portal_group_is_renumbered(make_lab):
-    with host_whose_group_is_renumbered(make_lab) as host:
-        host.kill()
-        try:
-            host.start()
-        except RuntimeError:
-            expect(f"cannot log in as {NAME}:path2" not in host.log_text(), "the array refuses its new name")
-            raise
-
-
 def test_after_an_unmount_the_same_names_do_for_another_portal(make_lab):
     names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2"]
     lab = make_lab(hosts=0, format_options=NAMED, san_options={

@@ -14,7 +14,8 @@ from san import San
 
 HOOKS = ROOT / "build-hooks/bin"
 IMAGES = range(8)
-SECTORS = 56  # no write but those to the images has this length
+SECTORS = 56  # only the writes to the images have this length in the data blocks
+FIRST_DATA_SECTOR = 324 << 11  # of 16 GiB. Before it, seven pages of a journal or of roots are as long.
 DD = f"dd bs={SECTORS * 512} count=1 conv=notrunc status=none"
 
 
@@ -60,11 +61,24 @@ def end_of_audit(lab):
 
 
 def is_image_write(event):
-    return event.get("op") == "write" and event["ranges"][0][1] == SECTORS
+    if event.get("op") != "write":
+        return False
+    first, length = event["ranges"][0]
+    return length == SECTORS and first >= FIRST_DATA_SECTOR
 
 
 def landed(events):
     return [event for event in events if is_image_write(event) and event.get("changed")]
+
+
+def wait_for_first_writes(lab, count):
+    """Their first sectors, in order. A write may be sent twice."""
+    def places():
+        return sorted({event["ranges"][0][0] for event in landed(events_since(lab, 0))})
+
+    wait_until(lambda: len(places()) >= count, "the first writes")
+    assert len(found := places()) == count, found
+    return found
 
 
 def queue_writes(lab, host, queue_depth):
@@ -75,10 +89,8 @@ def queue_writes(lab, host, queue_depth):
         host.run(f"mkfifo /tmp/go{image}; cat /tmp/old /tmp/go{image} /tmp/old | "
                  f"dd of=/mnt/{image} bs={SECTORS * 512} iflag=fullblock oflag=direct "
                  f'2> /dev/null & writers="$writers $!"')
-    wait_until(lambda: len(landed(events_since(lab, 0))) >= len(IMAGES), "the first writes")
-    for event in landed(events_since(lab, 0)):
-        lab.san.fault("stall", host=NAME, op="write", existing=True,
-                      sectors=f"{event['ranges'][0][0] + SECTORS}+{SECTORS}")
+    for first in wait_for_first_writes(lab, len(IMAGES)):
+        lab.san.fault("stall", host=NAME, op="write", existing=True, sectors=f"{first + SECTORS}+{SECTORS}")
     for disk in host.disks:
         host.run(f"echo {queue_depth} > /sys/block/{disk}/device/queue_depth")
     host.run("for go in /tmp/go?; do : > $go; done")
@@ -158,7 +170,7 @@ def test_from_qualify_to_check(boot, tmp_path):
 def test_one_path_to_linux_lio(boot, tmp_path):
     with Lio(tmp_path / "lio") as lio:
         host = boot([lio.url])
-        assert "Fencing was not tested" in host.run("atsfs format /dev/sda")
+        assert "Fencing was not tested" in host.run("atsfs format /dev/sda --new-lun")
         assert host.start("/dev/sda")
         host.run("dd if=/dev/urandom of=/tmp/data bs=1M count=2")
         host.run("dd if=/tmp/data of=/mnt/data bs=1M conv=fsync")
@@ -500,12 +512,13 @@ def test_a_killed_daemons_writes_do_not_land_after_a_restart(mounted, without_gu
     start, old_keys = end_of_audit(lab), keys_so_far(lab)
     # The next daemon sends these again if they were not flushed. None of them is a held write.
     acknowledged = [event["ranges"] for event in landed(events_since(lab, 0))]
-    assert len(acknowledged) == len(IMAGES)
+    assert len({ranges[0][0] for ranges in acknowledged}) == len(IMAGES), acknowledged
     host.run("killed=$daemon; kill -KILL $killed $(pidof atsfs-keeper)")
 
     # Another run directory, or its lock would turn the new daemon away before the paths' locks do.
-    started = host.start(mountpoint="/other", options="--run-directory /tmp/run",
-                         without_guard=without_guard)
+    # One that waits for its namesake has its key. By that takeover the kernel would have ended the writes.
+    started = host.start(mountpoint="/other", options="--run-directory /tmp/run", without_guard=without_guard,
+                         or_until='grep -q "waiting until a silent host" /tmp/log')
     assert started == bool(without_guard)
     lab.san.clear()
     host.attempt("wait $killed")
@@ -554,7 +567,10 @@ def test_a_fenced_daemon_rejoins_only_after_its_writes_are_back(mounted, without
         assert host.log().count("joined in slot") == 1
     lab.san.clear()
     host.wait_for_log("joined in slot", times=2)
-    assert bool(landed(events_since(lab, start))) == bool(without_guard)
+    if without_guard:  # it has not waited for them
+        wait_until(lambda: landed(events_since(lab, start)), "an old write to land")
+    else:
+        assert landed(events_since(lab, start)) == []
 
 
 @pytest.mark.parametrize("notice, without_guard", [("eaten", ""), ("never sent", ""), ("never sent", "changes_carry_fua")])

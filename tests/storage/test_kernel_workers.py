@@ -8,7 +8,7 @@ from guest import GuestError
 from kernel_host import NAME, SUITES, KernelHost, Load
 from processes import program, wait_until
 from test_kernel_devices import (HOOKS, SECTORS, after_registration, end_of_audit, events_since,
-                                 is_image_write, keys_so_far, landed)
+                                 is_image_write, keys_so_far, landed, wait_for_first_writes)
 
 WORKERS = 3  # more than there are paths
 OPTIONS = f"--workers {WORKERS} --eager-workers"
@@ -61,8 +61,7 @@ def queue_writes(lab, host, load, queue_depth):
     """The guests write for long enough to be on workers. Then each of their writes waits in the
     fabric, or behind `queue_depth` of them in the kernel."""
     passing = 200
-    wait_until(lambda: len(landed(events_since(lab, 0))) >= PAGES * len(IMAGES), "the first writes")
-    for first in sorted(event["ranges"][0][0] for event in landed(events_since(lab, 0)))[::PAGES]:
+    for first in wait_for_first_writes(lab, PAGES * len(IMAGES))[::PAGES]:
         lab.san.fault("stall", host=NAME, op="write", existing=True, skip=passing,
                       sectors=f"{first}+{PAGES * SECTORS}")
     for disk in host.disks:

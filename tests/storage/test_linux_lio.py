@@ -63,7 +63,7 @@ def cluster(tmp_path):
         lio = cleanup.enter_context(Lio(tmp_path / "lio", initiators=admitted))
         relay = cleanup.enter_context(contextlib.closing(Relay(lio.port)))
         tool = [lio.url, "--initiator-name", names[1]]
-        succeed("format", *tool, "--stale-window", "10s")
+        succeed("format", *tool, "--stale-window", "10s", "--new-lun")
         hosts = []
         for number, name in enumerate(names):
             url = url_through(relay.port) if number == 0 else lio.url

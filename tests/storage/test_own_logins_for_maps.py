@@ -101,7 +101,7 @@ def test_an_array_that_needs_more_names_is_refused_with_their_list(cast, tmp_pat
         status, output = host.attempt(f"atsfs {command}")
         assert status == 1 and ", ".join(names) in output, output
     lio.admit(names)
-    host.run(f"atsfs format {MAP} --skip-qualify --grace 60s --stale-window 60s", timeout=300)
+    host.run(f"atsfs format {MAP} --skip-qualify --new-lun --grace 60s --stale-window 60s", timeout=300)
     mount(host)
     host.run(SAVE)
     host.stop()

@@ -23,6 +23,7 @@ SAVE = "os.pwrite(f, b'{}' * 4096 * 16, 0); os.fsync(f)"
 class Site:
     def __init__(self, cast, directory, array, portals=1, fencing=(), older=None):
         self.cast, self.directory, self.count = cast, directory, 0
+        self.doubts_every_newcomer = bool(older) and array == "initiator"
         if array == "lio":
             self.urls = [cast.enter_context(Lio(directory / "lio", size=512 << 20)).url]
         else:
@@ -40,6 +41,12 @@ class Site:
         self.cast.callback(machine.remove)
         return machine
 
+    def admits(self, machine):
+        """A first mount. On an array with one key for a name, an older version's format makes it need a word."""
+        if not self.doubts_every_newcomer or machine.is_older or machine.log_text():
+            return machine.mounts()
+        return machine.mounts_once_vouched_for()
+
     def evict(self, name):
         subprocess.run([program("atsfs"), "evict", self.urls[0], name], check=True)
 
@@ -48,12 +55,13 @@ class Site:
         self.cast.callback(machine.kill)  # first, since a guest that waits for it cannot end
         return guest
 
-    def fence_with_writes_on_their_way(self, **options):
+    def fence_with_writes_on_their_way(self, peers_options=(), **options):
         """kvm1 is taken over, and a peer saves the pages that it was writing."""
         relays = [self.cast.enter_context(contextlib.closing(Relay(urlsplit(url).port))) for url in self.urls]
         urls = [url.replace(f":{relay.array_port}/", f":{relay.port}/") for url, relay in zip(self.urls, relays)]
         peer, first = self.machine("peer", "peer"), self.machine("kvm1", "kvm1", urls, **options)
-        assert peer.mounts() and first.mounts()
+        peer.options += peers_options
+        assert self.admits(peer) and self.admits(first)
         guest = self.guest(first).do(SAVE.format("0"))
         self.heir = self.guest(peer)
         time.sleep(3)  # for the host to have nothing else to send
@@ -123,7 +131,7 @@ def test_a_spare_must_reach_each_of_the_fenced_hosts_portals_once(make_site):
 
 def reuse_the_slot(site, **options):
     other = site.machine("kvm3", "kvm3", **options)
-    assert other.mounts()
+    assert site.admits(other)
     other.stop()
 
 
@@ -158,7 +166,7 @@ def test_a_fenced_hosts_slot_is_reused_only_after_the_upgrade(make_site):
     assert not other.mounts_once_vouched_for() and "cannot be reused before 'atsfs upgrade'" in other.log_text()
     said = subprocess.run([program("atsfs"), "upgrade", site.urls[0]], check=True, stdout=subprocess.PIPE, text=True)
     assert "initiator_names" in said.stdout
-    assert other.mounts_once_vouched_for()  # lives in the rescue slots have left no events
+    assert other.mounts()
     other.stop()
     assert site.machine("kvm2", "kvm1", without_guard="joiner_reads_events").mounts_once_vouched_for()
     assert not site.late_writes_land()
@@ -230,12 +238,12 @@ def put_its_clock_ahead(machine):
 def test_a_machine_that_takes_its_name_back_from_a_fenced_spare_is_a_spare_too(make_site, name, is_older):
     site = make_site("initiator", portals=2, older=built_from("c9a541fd") if is_older else None)
     first, spare = site.machine("kvm1", "kvm1", site.urls[1:]), site.machine(name, "kvm1")
-    assert first.mounts()
+    assert site.admits(first)
     if is_older:
         wait_until(lambda: lives_seen_by(first), "its notes", 120)
     first.stop()
     put_its_clock_ahead(first)
-    assert spare.mounts()
+    assert site.admits(spare)
     spare.pause()
     site.evict(name)
     assert not first.mounts()
@@ -359,6 +367,6 @@ def test_a_host_of_the_last_release_is_found_although_its_slot_has_no_initiator_
     assert "path " not in live.log_text() and "fenced" not in live.log_text()
     live.stop()
 
-    site.fence_with_writes_on_their_way(older=older)
+    site.fence_with_writes_on_their_way(["--no-old-writes"], older=older)  # nothing records the name that kvm3 had
     assert site.machine("kvm2", "kvm1").mounts_once_vouched_for()
     assert not site.late_writes_land()

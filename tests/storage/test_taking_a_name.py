@@ -38,7 +38,7 @@ class Story(Site):
         return self.owner(self.urls[1:], "kvm2")
 
     def queue_writes_of(self, machine):
-        assert machine.mounts()
+        assert self.admits(machine)
         guest = self.guest(machine).do(f"os.pwrite(f, b'0' * 512 * {SECTORS}, 0); os.fsync(f)")
         saves = wait_until(lambda: [event for event in self.san.audit()
                                     if event.get("op") == "write" and event["ranges"][0][1] == SECTORS], "its write")
@@ -264,11 +264,13 @@ def test_a_command_on_a_dead_machine_leaves_the_spare_alone_if_the_array_names_n
 
     monkeypatch.setattr(relay, "Connection", WithoutFullStatus)
     site = Site(cast, tmp_path_factory.mktemp("site"), "nexus")
-    site.san.options.append(f"--admit={NAME.format('kvm1')}")
+    site.san.options += [f"--admit={NAME.format('kvm1')}", "--no-digests"]  # which would catch the relay's change
     site.san.restart()
     way = cast.enter_context(contextlib.closing(relay.Relay(urlsplit(site.urls[0]).port)))
     url = site.urls[0].replace(f":{way.array_port}/", f":{way.port}/")
     first, spare = site.machine("kvm1", "kvm1", [url]), site.machine("kvm2", "kvm1")
+    for machine in (first, spare):
+        machine.options.append("--allow-no-digests")
     named = ["--initiator-name", NAME.format("kvm1")]
     assert first.mounts()
     first.lose_power()

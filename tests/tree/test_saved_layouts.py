@@ -50,7 +50,7 @@ TEXTS = {
 
 # The records on shelves, each of which is saved with its size; Marks ends one. A Token is saved by its encoding.
 ENCODED = {"Token"}
-MAY_GROW = {"ByteLock", "fuse::Node::Saved", "fuse::SavedOpening", "fuse::Marks", *ENCODED}
+MAY_GROW = {"ByteLock", "fuse::Node::Saved", "fuse::SavedOpening", "fuse::Marks", "fuse::SnapshotHolds::Saved", *ENCODED}
 
 # For gdb. Names of fields count, or two of one type could change places.
 DESCRIBE = """

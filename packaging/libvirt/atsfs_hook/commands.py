@@ -1,15 +1,11 @@
 """How the hook asks atsfs, and how it leaves a copy of itself behind."""
 
-import fcntl
 import json
-import os
 import socket
 import subprocess
 import sys
-import time
 
 PATIENCE_SECONDS = 120
-LOCK_SECONDS = 4
 
 
 def complaint_of(*arguments: str) -> str:
@@ -56,16 +52,3 @@ def detach(command: list[str]) -> None:
 
 def stay_behind(task: str) -> None:
     detach([sys.argv[0], "-", task])
-
-
-def becomes_the_only(task: str) -> bool:
-    """Takes that task's lock until this process ends. Its holder may be just about to end."""
-    lock = os.open(f"/run/libvirt/atsfs-{task}.lock", os.O_WRONLY | os.O_CREAT, 0o600)
-    deadline = time.monotonic() + LOCK_SECONDS
-    while time.monotonic() < deadline:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            return True
-        except BlockingIOError:
-            time.sleep(0.05)
-    return False

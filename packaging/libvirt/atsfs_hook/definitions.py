@@ -12,7 +12,7 @@ The exception is recovery.py, which leaves these:
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
@@ -80,16 +80,18 @@ def outdate_unless_of(mountpoint: str, host: str, name: str, images: dict[str, s
             path.rename(path.with_suffix(OUTDATED))
 
 
-def outdate_former_users(mountpoint: str, host: str, domain: Element) -> None:
+def outdate_former_users(mountpoint: str, host: str, domain: Element,
+                         kinds: tuple[str, ...] = (KEPT, STARTING, FAILED)) -> None:
     """A lease names only a host, so this domain's hold would vouch for any XML here that has its disk."""
-    taken, running = {os.path.normpath(image) for image in written_images(domain).values()}, running_names()
+    taken, running = {os.path.realpath(image) for image in written_images(domain).values()}, running_names()
     with directory_on(mountpoint) as directory:
         for path in list(Path(directory, host).glob("*")):
-            if path.suffix != FAILED and (path.suffix != KEPT or path.stem in running):
+            is_in_use = path.suffix != FAILED and path.stem in (*running, domain.findtext("name"))
+            if is_in_use or path.suffix not in kinds:
                 continue
             with contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
                 former = ElementTree.parse(path).getroot()
-                if any(os.path.normpath(image) in taken and disk not in shared_disks(former)
+                if any(os.path.realpath(image) in taken and disk not in shared_disks(former)
                        for disk, image in written_images(former).items()):
                     path.rename(path.with_suffix(OUTDATED))
 
@@ -107,17 +109,38 @@ def is_of(path: str | Path, uuid: str | None) -> bool:
         return False
 
 
-def note_return(mountpoint: str, host: str, name: str, uuid: str | None) -> None:
+def drop_inode(path: Path, inode: int) -> None:
+    """An unlink has no condition, but a rename can be undone."""
+    with contextlib.suppress(FileNotFoundError):
+        aside = path.rename(f"{path}.dropped")
+        if aside.stat().st_ino == inode:
+            aside.unlink()
+        else:
+            aside.rename(path)
+
+
+def drop_while(paths: list[str], uuid: str | None, is_still_rightful: Callable[[], bool]) -> None:
+    """A call can wait through a takeover and a recovery. So each file is found before the daemon is asked."""
+    for path in paths:
+        try:
+            inode = os.stat(path).st_ino
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        if is_of(path, uuid):
+            if not is_still_rightful():
+                raise OSError("its guest has just lost a disk")
+            drop_inode(Path(path), inode)
+
+
+def note_return(mountpoint: str, host: str, name: str, uuid: str | None, is_still_so: Callable[[], bool]) -> None:
     with directory_on(mountpoint) as directory:
-        if is_of(path := Path(directory, host, name + MOVED), uuid):
-            path.unlink(missing_ok=True)
+        drop_while([f"{directory}/{host}/{name}{MOVED}"], uuid, is_still_so)
 
 
-def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None) -> None:
+def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None, is_still_so: Callable[[], bool]) -> None:
     """For a domain that holds its image here, and so runs on no other host."""
     with directory_on(mountpoint) as directory:
         paths = [f"{directory}/{other}/{name}{kind}" for other in set(os.listdir(directory)) - {host}
                  for kind in (KEPT, STARTING, FAILED, OUTDATED)]
-        for path in (*paths, *(f"{directory}/{host}/{name}{kind}" for kind in (STARTING, FAILED, MOVED))):
-            if is_of(path, uuid):
-                Path(path).unlink(missing_ok=True)
+        paths += [f"{directory}/{host}/{name}{kind}" for kind in (STARTING, FAILED, MOVED)]
+        drop_while(paths, uuid, is_still_so)

@@ -1,5 +1,6 @@
 """What libvirt says of a domain: its disks, its mark and its process."""
 
+import contextlib
 import json
 import os
 from dataclasses import dataclass, field
@@ -26,13 +27,15 @@ class Mark:
     # The volume of each disk, which is "" on other storage, and the ticket of each that has one.
     volumes: dict[str, str] = field(default_factory=dict)
     tickets: dict[str, str] = field(default_factory=dict)
+    bases: dict[str, str] = field(default_factory=dict)  # see bases.py
 
     @staticmethod
     def of(domain: Element) -> "Mark | None":
         element = domain.find(f"metadata/{{{MARK_NAMESPACE}}}hosts")
         if element is None:
             return None
-        return Mark(*(json.loads(text or "{}") for text in (element.text, *map(element.get, ("volumes", "tickets")))))
+        texts = element.text, *map(element.get, ("volumes", "tickets", "bases"))
+        return Mark(*(json.loads(text or "{}") for text in texts))
 
     def add(self, disk: str, answer: dict, ticket: str | None) -> None:
         """`answer` is can_migrate()'s. A disk that is out of reach stays out, and so cannot arrive."""
@@ -44,7 +47,7 @@ class Mark:
             self.tickets[disk] = ticket
 
     def attributes(self) -> dict[str, str]:
-        return {"volumes": json.dumps(self.volumes), "tickets": json.dumps(self.tickets)}
+        return {name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases")}
 
     def text(self) -> str:
         return json.dumps(self.hosts)
@@ -150,6 +153,13 @@ class Process:
         """Its entry in a daemon's list, or an empty one."""
         return next((guest for guest in guests
                      if guest["birth"] == self.birth and (self.is_birth_unique or guest["process"] == self.id)), {})
+
+    def open_files(self) -> set[str]:
+        paths = set()
+        for link in Path(f"/proc/{self.id}/fd").glob("*"):
+            with contextlib.suppress(OSError):
+                paths.add(os.readlink(link).removesuffix(" (deleted)"))
+        return paths
 
     def is_incoming(self) -> bool:
         return b"-incoming" in Path(f"/proc/{self.id}/cmdline").read_bytes().split(b"\0")

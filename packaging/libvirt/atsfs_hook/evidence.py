@@ -5,6 +5,7 @@ journal/restarting-domains.md has the table that judge_disk() follows.
 """
 
 import json
+from collections.abc import Sequence
 from typing import NamedTuple
 
 OPENING, CLOSING = b"\n<!-- atsfs ", b" -->\n"
@@ -25,14 +26,16 @@ class Use(NamedTuple):
 class Evidence(NamedTuple):
     boot: str  # of its host's kernel
     disks: dict[str, Use]
+    stamp: int | None = None  # of its QEMU, once a daemon has put that in a ticket
+    other_files: Sequence[str] = ()  # that its QEMU was known to use
 
     @staticmethod
     def of(xml: bytes) -> "Evidence":
         _, found, text = xml.rpartition(OPENING)
         if not found or not text.endswith(CLOSING):
             return Evidence("", {})
-        boot, disks = json.loads(text.removesuffix(CLOSING))
-        return Evidence(boot, {disk: Use(*use) for disk, use in disks.items()})
+        boot, disks, *more = json.loads(text.removesuffix(CLOSING))
+        return Evidence(boot, {disk: Use(*use) for disk, use in disks.items()}, *more[:2])
 
     def added_to(self, xml: bytes) -> bytes:
         text = json.dumps(self).replace("-", r"\u002d")  # a comment cannot have two in a row
@@ -41,6 +44,14 @@ class Evidence(NamedTuple):
 
 def without_evidence(xml: bytes) -> bytes:
     return xml.rpartition(OPENING)[0] if xml.endswith(CLOSING) else xml
+
+
+def stamp_of(guest: dict) -> int | None:
+    """As in src/lease/ticket_stamp.h. A ticket that it has brought, or an older daemon's, has none."""
+    if not guest.get("ticket"):
+        return None
+    stamp = (guest["birth"] * 4099 + guest["process"]) % 2**24
+    return stamp if (int(guest["ticket"], 16) >> 39) % 2**24 == stamp else None
 
 
 def this_boot() -> str:

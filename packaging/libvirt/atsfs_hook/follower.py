@@ -10,16 +10,18 @@ import subprocess
 import syslog
 import threading
 import time
+from functools import partial
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
-from . import definitions
+from . import bases, definitions, resumer
 from .arrival import with_mark
-from .commands import ask_about_image, can_migrate, detach
+from .commands import ask_about_image, can_migrate, detach, stay_behind
 from .disk_lists import list_of, write_list
 from .domains import (MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, is_arriving, read_status, running_names,
-                      written_images)
-from .evidence import Evidence, Use, this_boot
+                      used_images, written_images)
+from .evidence import Evidence, Use, stamp_of, this_boot
+from .mounts import mounted_volumes
 
 LABEL = "trusted.atsfs.domain"
 TICK_SECONDS = 0.1
@@ -37,6 +39,10 @@ def guests_of(answer: dict) -> list[dict]:
     return ask_about_image(answer, "ticket").get("guests", [])
 
 
+def is_last_ticket(ticket: str | None, answer: dict) -> bool:
+    return ticket == ask_about_image(answer, "last_ticket").get("ticket")
+
+
 def virsh(domain: Element, command: str, *arguments: str) -> list[str]:
     """The command names the domain by its number, which no later run of it has."""
     return [*VIRSH, command, "--domain", domain.attrib["id"], *arguments]
@@ -48,6 +54,12 @@ def marking(domain: Element, mark: Mark) -> list[str]:
     element.text = mark.text()
     return virsh(domain, "metadata", "--live", "--uri", MARK_NAMESPACE, "--key", "atsfs",
                  "--set", ElementTree.tostring(element, "unicode"))
+
+
+def is_left_paused(status: Element) -> bool:
+    """Not by an I/O error, and not for a migration or a save that is under way."""
+    is_busy = any(job.get("async", "none") != "none" for job in status.iterfind("job"))
+    return status.get("state") == "paused" and status.get("reason") != "ioerror" and not is_busy
 
 
 def output_of(command: list[str]) -> bytes:
@@ -62,6 +74,9 @@ def note_start(domain: Element, process: Process) -> None:
     for disk, answer in answers.items():
         mark.add(disk, answer, process.among(answer.get("guests") or []).get("ticket"))
     if not process.is_incoming():
+        for answer in map(can_migrate, bases.backing_files(domain)):
+            if answer["volume"]:
+                mark.bases[bases.key_of(answer)] = bases.as_seen_by(process.among(answer["guests"] or []), None)
         detach(marking(domain, mark))
 
 
@@ -71,6 +86,7 @@ class Run:
     def __init__(self, name: str, process: Process) -> None:
         self.name, self.process = name, process
         self.answers: dict[str, dict] = {}  # can_migrate()'s, of each image
+        self.bases: dict[str, dict] = {}  # likewise, of each backing file
         self.images: dict[str, str] = {}  # no XML that names others is in force
         self.ever_held: set[str] = set()
         self.xml, self.xml_for = b"", b""  # to be kept, and the live XML from which that was made
@@ -81,6 +97,10 @@ class Run:
         self.recheck_at = 0.0
         self.failed_ends = 0
         self.labelled: set[str] = set()
+        self.stamps: dict[str, int | None] = {}  # in the latest ticket of each image that it has held
+        self.job_files: list[str] = []
+        self.open_files: list[str] = []  # as the XML was made; it names no extent or data file of a disk
+        self.has_a_resumer = True  # or needs none, at its start
 
     def update(self, status: Element) -> None:
         domain = status.findall("domain")[0]
@@ -90,7 +110,7 @@ class Run:
             self.answers = {image: known.get(image) or can_migrate(image) for image in images.values()}
             write_list(self.process, self.answers.values())
         self.note_disks(images)
-        mark, held, uses = Mark(), set(), {}
+        mark, held, uses = Mark(bases=self.bases_as_seen(domain)), set(), {}
         for disk, image in images.items():
             guest, answer = self.guest_on(image), self.answers[image]
             mark.add(disk, answer, guest.get("ticket"))
@@ -99,14 +119,38 @@ class Run:
             uses[disk] = Use(answer.get("host") or "", answer.get("inode"))
             if image not in self.ever_held and not is_arriving(status):  # until then only a hold shows that it came
                 uses[disk] = uses[disk]._replace(has_held=False, ticket=guest.get("ticket"))
+            elif image in self.ever_held and is_left_paused(status) and guest.get("ticket") and not guest.get("holds"):
+                uses[disk] = uses[disk]._replace(ticket=guest["ticket"])  # a dump of its memory has made it let go
+                self.arrived.add(disk)
             if guest.get("holds"):
+                self.stamps[image] = stamp_of(guest)
                 held.add((answer["mountpoint"], answer["host"]))
+        self.job_files = [each.attrib["file"] for jobs in ("backups", "blockjobs", "domain/devices/disk/mirror")
+                          for each in status.iterfind(f"{jobs}//*[@file]")]
         if mark != Mark.of(domain):
             output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
             self.keep_definition(domain, uses, held)
             self.label({image for image, answer in self.answers.items()
                         if (answer.get("mountpoint"), answer.get("host")) in held})
+
+    def bases_as_seen(self, domain: Element) -> dict[str, str]:
+        """A base whose daemon cannot be asked stays as it was, and holds up nothing else."""
+        earlier = (Mark.of(domain) or Mark()).bases
+        seen: dict[str, str] = {}
+        known = {path: answer for path, answer in self.bases.items() if answer["volume"] is not None}
+        self.bases = {path: known.get(path) or can_migrate(path) for path in bases.backing_files(domain)}
+        for path, answer in list(self.bases.items()):
+            if answer["volume"] is None:
+                seen = earlier | seen
+            elif answer["volume"]:
+                key, guest = bases.key_of(answer), {}
+                try:
+                    guest = self.process.among(guests_of(answer))
+                except (OSError, ValueError):
+                    del self.bases[path]  # the next daemon may have another socket
+                seen[key] = bases.as_seen_by(guest, earlier.get(key))
+        return seen
 
     def label(self, images: set[str]) -> None:
         """Only for `atsfs info`, so a failure does not matter."""
@@ -125,6 +169,10 @@ class Run:
                 self.answers[image] = answer
             raise
         return self.process.among(guests)
+
+    def holds_at(self, place: Place) -> bool:
+        return any(self.guest_on(image).get("holds") for image, answer in self.answers.items()
+                   if (answer.get("mountpoint"), answer.get("host")) == place)
 
     def present_places(self) -> set[Place]:
         return {(answer["mountpoint"], answer["host"]) for answer in self.answers.values() if answer["volume"]}
@@ -154,24 +202,39 @@ class Run:
         if is_due:
             self.recheck_at = time.monotonic() + RECHECK_SECONDS
 
+    def files_beyond(self, domain: Element, places: set[Place]) -> list[str]:
+        """What QEMU has open for the disks of any XML that is dumped afterwards."""
+        volumes = tuple(f"{mountpoint}/" for mountpoint in (*dict(places), *mounted_volumes()))
+        paths = {path for path in self.process.open_files() if path.startswith(volumes)}
+        if paths - set(used_images(domain)):
+            # QEMU opens a new disk before libvirt names it. A marking waits for the end of that job.
+            output_of(marking(domain, Mark.of(domain) or Mark()))
+        return sorted(paths & self.process.open_files())
+
     def keep_definition(self, domain: Element, uses: dict[str, Use], held: set[Place]) -> None:
         self.recheck(held)
         places, live = self.present_places(), ElementTree.tostring(domain)
         if live != self.xml_for:
             self.xml, self.xml_for = b"", live
+            had_one, self.has_a_resumer = self.has_a_resumer, resumer.asks_for_it(domain)
+            if self.has_a_resumer and not had_one:
+                stay_behind("watch")
         if places and not self.xml:
+            self.open_files = self.files_beyond(domain, places)
             xml = with_mark(output_of(virsh(domain, "dumpxml", "--migratable", "--security-info")), None)
             if ElementTree.fromstring(xml).findtext("uuid") != domain.findtext("uuid"):
                 return  # it has ended, and virsh has taken its id for another's name
             self.xml = xml
+        stamps = {stamp for image, stamp in self.stamps.items() if image in self.answers}
+        stamp = stamps.pop() if len(stamps) == 1 else None
         try:
             for place in places:
-                text = Evidence(this_boot(), uses).added_to(self.xml)
+                text = Evidence(this_boot(), uses, stamp, self.job_files + self.open_files).added_to(self.xml)
                 if place not in self.kept or self.kept[place][0] != text:
                     self.kept[place] = text, definitions.keep(*place, self.name, text)
         finally:  # on a full volume too
             for place in held - self.swept:
-                definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"))
+                definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"), partial(self.holds_at, place))
                 definitions.outdate_former_users(*place, domain)
                 self.swept.add(place)
         self.note_arrival(domain, uses)
@@ -182,8 +245,9 @@ class Run:
         for disk, image in written_images(domain).items():
             if uses[disk].ticket and disk not in self.arrived:
                 answer = self.answers[image]
-                if uses[disk].ticket == ask_about_image(answer, "last_ticket").get("ticket"):
-                    definitions.note_return(answer["mountpoint"], answer["host"], self.name, domain.findtext("uuid"))
+                if (is_rightful := partial(is_last_ticket, uses[disk].ticket, answer))():
+                    definitions.note_return(answer["mountpoint"], answer["host"], self.name, domain.findtext("uuid"),
+                                            is_rightful)
                 self.arrived.add(disk)
 
     def drop_definitions(self, places: set[Place]) -> None:

@@ -18,8 +18,10 @@ from typing import NamedTuple
 from .commands import ask_about_image, can_migrate
 from .definitions import DIRECTORY, FAILED, KEPT, MOVED, OUTDATED, STARTING, directory_on, write
 from .domains import VIRSH, running_names, shared_disks
+from .doubts import doubt_about
 from .evidence import CHANGED, LOST, SILENT, WAITING, Evidence, Use, judge_disk, this_boot
 from .kept_domains import KeptDomain, domains_of, hosts_with_definitions, states_of_hosts
+from .tpms import state_elsewhere, with_lasting_state
 
 PARALLEL_STARTS = 4
 SILENCE_SECONDS = 3  # after which `atsfs hosts` calls a host silent
@@ -63,6 +65,11 @@ def has_died(kept: KeptDomain, answer: dict) -> bool:
     return ask_about_image(answer, "need_host", host=kept.host).get("has_ended", False)
 
 
+def refusal(kept: KeptDomain, reason: str) -> Outcome:
+    return Outcome("failed", f"{reason} after its XML was kept, so a boot could ruin a disk. Correct the disks in "
+                             f"a copy of {kept.path(f'{kept.mountpoint}/{DIRECTORY}')}, and define and start that")
+
+
 def judge(kept: KeptDomain, answers: dict[str, dict]) -> Outcome | dict[str, Use]:
     """The obstacle, or else the evidence by which its claim can be judged again."""
     known, verdicts, uses = kept.evidence().disks, {}, {}
@@ -80,8 +87,7 @@ def judge(kept: KeptDomain, answers: dict[str, dict]) -> Outcome | dict[str, Use
     if kept.kind == OUTDATED or (CHANGED in said and (is_unexplained or said & {LOST, WAITING})):
         changed = [kept.images()[disk] for disk in verdicts if verdicts[disk] == CHANGED]
         reason = f"{changed[0]} was released, written or replaced" if changed else "its disks were changed"
-        return Outcome("failed", f"{reason} after its XML was kept, so a boot could ruin a disk. Correct the disks in "
-                                 f"a copy of {kept.path(f'{kept.mountpoint}/{DIRECTORY}')}, and 'virsh create' that")
+        return refusal(kept, reason)
     if not said & {LOST, WAITING}:
         return Outcome("stopped", "its disks were released in order, or have been used elsewhere since")
     if LOST not in said and not has_died(kept, next(iter(answers.values()))):
@@ -98,7 +104,7 @@ def create(kept: KeptDomain) -> str:
     """Returns the complaint. A pool does not know the images that other hosts have made."""
     for pool in {source.attrib["pool"] for source in kept.domain.iterfind("devices/disk//source[@pool]")}:
         subprocess.run([*VIRSH, "pool-refresh", "--pool", pool], capture_output=True)
-    return complaint_of_virsh("create", kept.xml)
+    return complaint_of_virsh("create", with_lasting_state(kept.xml))
 
 
 def after_a_failure(uses: dict[str, Use], answers: dict[str, dict]) -> Evidence:
@@ -130,6 +136,12 @@ def claim_and_start(kept: KeptDomain, this_host: str, answers: dict[str, dict]) 
             return uses
         if kept.name in running_names():
             return Outcome("held", "a domain of that name is running here")
+        if doubt := doubt_about(kept, answers):
+            return refusal(kept, doubt)
+        if state := state_elsewhere(kept.domain):
+            return Outcome("failed", f"its TPM's state, {state}, is not on a volume here, so it would boot without its "
+                                     f"keys. Bring the state here, and define and start "
+                                     f"{kept.path(f'{kept.mountpoint}/{DIRECTORY}')}")
         source, claim = kept.path(directory), kept.path(directory, this_host, STARTING)
         moved = kept.path(directory, kind=MOVED)
         claim.parent.mkdir(0o700, exist_ok=True)
@@ -157,6 +169,8 @@ def recover(kept: KeptDomain) -> Outcome:
         if kept.is_on_a_copy():
             return Outcome("failed", f"none of its disks is in {kept.mountpoint}")
         answers = images_on_volumes(kept)
+        if any(answer["volume"] and answer.get("is_drained", False) is None for answer in answers.values()):
+            return Outcome("failed", "cannot read whether this host is drained")
         if any(answer.get("is_drained") for answer in answers.values()):
             return Outcome("failed", "this host is drained")
         first = next(iter(answers.values()))

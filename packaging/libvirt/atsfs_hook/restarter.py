@@ -67,8 +67,8 @@ class Restarter:
                 continue
             uuid = kept.domain.findtext("uuid", "")
             if kept.asks_for_a_restart():
-                subprocess.run([*VIRSH, "undefine", "--keep-nvram", "--managed-save", "--snapshots-metadata",
-                                "--checkpoints-metadata", uuid], capture_output=True)
+                subprocess.run([*VIRSH, "undefine", "--keep-nvram", "--keep-tpm", "--managed-save",
+                                "--snapshots-metadata", "--checkpoints-metadata", uuid], capture_output=True)
             if uuid not in subprocess.check_output([*VIRSH, "list", "--all", "--uuid"], text=True):
                 with directory_on(self.mountpoint) as directory:
                     kept.path(directory, kind=KEPT).unlink(missing_ok=True)

@@ -80,6 +80,8 @@ def resume_suspended(domains: dict[str, Element], refused: set[Process],
             answers = [guest for guest in guests(image) if guest["birth"] == process.birth]
             states = {guest["state"] for guest in answers}
             if "resumed" in states:
+                for state in domain.iterfind("devices/tpm/backend/source[@type='file'][@path]"):
+                    guests(state.attrib["path"])  # its swtpm is a guest of its own
                 yield name
             elif "refused" in states:
                 refused.add(process)

@@ -106,6 +106,10 @@ Task<Result<Reader>> Reader::open(Runtime& runtime, Device& device) {
     reader.flaws_.push_back({superblock_address, "the superblock is damaged; its copy is intact"});
   } else if (!copy || !is_copy_of(*copy, *original)) {
     reader.flaws_.push_back({superblock_copy_address, "the copy of the superblock is damaged"});
+  } else if (copy->superblock.under_repair && !original->superblock.under_repair) {
+    reader.flaws_.push_back(
+        {superblock_copy_address,
+         "a repair was cut off after it had marked the copy of the superblock"});
   }
   if (reader.geometry().end().value > device.info().sectors) {
     CO_TRY(co_await device.refresh_info());

@@ -12,8 +12,11 @@ Task<Result<Bytes>> read_steadily(const Reader& reader, const JournalRecord& pro
   Bytes last;
   for (int read = 0, agreeing = 0; read < max_reads; ++read) {
     Bytes data(promised_bytes(promise));
-    CO_TRY(co_await read_sectors(reader.device(), first_promised_sector(promise), data));
-    if (is_unreadable(data)) continue;
+    const iovec buffer = as_iovec(data);
+    const Status status = co_await reader.device().read(first_promised_sector(promise),
+                                                        {&buffer, 1}, Lane::background);
+    if (failed_with(status, Code::io)) continue;
+    CO_TRY(status);
     agreeing = data == last ? agreeing + 1 : 1;
     if (agreeing == reads_that_must_agree) co_return data;
     last = std::move(data);

@@ -1,6 +1,7 @@
 #include "check/repair/mark.h"
 
 #include "base/hooks.h"
+#include "base/task_group.h"
 
 namespace atsfs::check {
 namespace {
@@ -94,6 +95,7 @@ SectorBytes Mark::superblock_after(const SectorBytes& found, Sector address,
 }
 
 // One after the other, and a damaged one first, so that one of them is intact at every moment.
+// Otherwise the original is first, since a mark on the copy alone keeps no host out.
 Task<Status> Mark::set() {
   Device& device = reader_.device();
   SectorBytes original, copy;
@@ -103,16 +105,19 @@ Task<Status> Mark::set() {
   CO_TRY(require_same_size_and_verdict(original, superblock_address, reader_));
   CO_TRY(require_same_size_and_verdict(copy, superblock_copy_address, reader_));
   ours_ = superblock_after(original, superblock_address, true);
-  std::array order{superblock_copy_address, superblock_address};
-  if (!reader_.flaws().empty() && reader_.flaws()[0].address == superblock_address) {
+  being_replaced_ = original;
+  std::array order{superblock_address, superblock_copy_address};
+  if (!reader_.flaws().empty() && reader_.flaws()[0].address == superblock_copy_address) {
     std::ranges::reverse(order);
   }
   for (Sector address : order) {
     const SectorBytes& found = address == superblock_address ? original : copy;
     const SectorBytes desired = superblock_after(found, address, true);
-    CO_TRY(co_await swap(device, address, found, desired));
+    CO_TRY(co_await while_ours(swap(device, address, found, desired)));
     CO_TRY(co_await device.flush(Lane::metadata));
   }
+  being_replaced_.reset();
+  good_until_ = {};
   co_return ok();
 }
 
@@ -138,7 +143,7 @@ Task<Status> Mark::confirm() {
     const Instant asked = reader_.runtime().now();
     SectorBytes found;
     CO_TRY(co_await read_sectors(reader_.device(), superblock_address, found));
-    if (found != ours_) {
+    if (found != ours_ && found != being_replaced_) {
       co_return fail(Code::busy,
                      "the superblock has changed, as when another repair begins; let that one end, "
                      "and then run it again");
@@ -149,16 +154,46 @@ Task<Status> Mark::confirm() {
   co_return ok();
 }
 
+Task<Status> Mark::keep_confirming(const bool& is_done, Signal& done) {
+  while (!is_done) {
+    co_await done.wait_for(std::max(Duration(), good_until_ - reader_.runtime().now()));
+    if (is_done) break;
+    if (const Status status = co_await confirm(); !status) {
+      reader_.device().abandon(status.error().message);
+      co_return status;
+    }
+    reader_.device().hold_changes_after(good_until_);
+  }
+  co_return ok();
+}
+
+Task<Status> Mark::while_ours(Task<Status> write) {
+  if (!reader_.superblock().timed_fencing) co_return co_await write;
+  CO_TRY(co_await confirm());
+  reader_.device().hold_changes_after(good_until_);
+  ++writes_;
+  bool is_done = false;
+  Signal done(reader_.runtime());
+  TaskGroup group(reader_.runtime());
+  group.spawn(keep_confirming(is_done, done));
+  const Status written = co_await write;
+  is_done = true;
+  done.notify_all();
+  const Status confirmed = co_await group.join();
+  if (--writes_ == 0) reader_.device().hold_changes_after(Instant::max());
+  co_return confirmed ? written : confirmed;
+}
+
 Task<Status> Mark::replace_record(Sector address, const SectorBytes& found,
                                   const SectorBytes& desired) {
   CO_TRY(co_await confirm());
-  co_return co_await swap(reader_.device(), address, found, desired);
+  co_return co_await while_ours(swap(reader_.device(), address, found, desired));
 }
 
 Task<Status> Mark::replace(Sector address, const Bytes& bytes) {
   if (bytes.size() != sector_bytes) {
     CO_TRY(co_await confirm());
-    co_return co_await write(reader_.device(), address, bytes);
+    co_return co_await while_ours(write(reader_.device(), address, bytes));
   }
   SectorBytes found, desired;
   CO_TRY(co_await read_sectors(reader_.device(), address, found));

@@ -75,7 +75,8 @@ class MapPlanner {
     if (writer) state.lease = lease.background ? Lease::tidying : Lease::writing;
     if (writer && writer.slot.value < wreck_.geometry().host_slots) {
       const auto ring = wreck_.journals.find(writer.slot);
-      if (ring == wreck_.journals.end() || ring->second.host.number < writer.number)
+      if (ring == wreck_.journals.end() ||
+          (ring->second.host.number < writer.number && !ring->second.is_whole))
         state.journal = Journal::missing;
       if (!wreck_.registry.slot(writer.slot)) state.slot = FileState::Slot::lost;
     }

@@ -122,6 +122,9 @@ Task<Result<std::map<SlotIndex, SalvagedJournal>>> salvage_journals(const Reader
   for (SlotIndex index; index.value < geometry.host_slots; ++index) {
     CO_ASSIGN(Ring ring, co_await read_ring(reader, index));
     const uint32_t latest = ring.lives.empty() ? 0 : ring.lives.rbegin()->first;
+    // Not if the slot has come from a backup, as a part of the ring then may have.
+    const bool is_whole = !registry.slot(index) && ring.unreadable.empty() &&
+                          ring.filled.size() == geometry.journal_capacity;
     if (registry.slot(index) && registry.slot(index)->number < latest) {
       registry.slots[index.value] = fail(
           damaged_record(SlotRecord::title, geometry.slot(index), "is older than its journal"));
@@ -129,8 +132,10 @@ Task<Result<std::map<SlotIndex, SalvagedJournal>>> salvage_journals(const Reader
     const SlotRecord* slot = registry.slot(index);
     if (slot && !slot->is_reusable()) {
       journals[index] = salvage(geometry, ring, {index, slot->number}, slot->bulletin.journal_tail);
-    } else if (latest != 0) {
+    } else if (latest != 0 || is_whole) {
       journals[index] = salvage(geometry, ring, {index, latest}, std::nullopt);
+      journals[index].is_whole = is_whole;
+      journals[index].may_be_wiped &= !is_whole;
       journals[index].was_replayed = slot != nullptr;
     }
   }

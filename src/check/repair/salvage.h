@@ -14,6 +14,8 @@ struct SalvagedJournal {
   bool is_broken = false;  // a page that was durable is missing, or the end cannot be read
   bool may_be_wiped =
       false;  // no tail is known, and no page begins the ring, or precedes our first
+  // Its slot is lost, but every place of the ring has a page. So a life with none has written none.
+  bool is_whole = false;
   std::optional<Sequence> ruined_end;  // see JournalScan::is_gap_ruined()
   // A takeover has finished with it. Its records are never applied, and only show what an older
   // atsfs skipped for a damaged lease.

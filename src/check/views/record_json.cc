@@ -40,7 +40,9 @@ struct Render {
          "add_index_block", "free_index_block", "open", "own", "drop", "promise", "withdraw"},
         change);
   }
-  static Json of(SnapshotState state) { return pick({"plain", "clonable", "closing"}, state); }
+  static Json of(SnapshotState state) {
+    return pick({"plain", "clonable", "closing", "pending"}, state);
+  }
   static Json of(SnapshotRequest::Operation operation) {
     return pick({"create", "remove", "make_clonable", "flatten", "undo", "resize"}, operation);
   }
@@ -113,7 +115,7 @@ struct Render {
     return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),       FIELD(held_blocks),
             FIELD(pending_frees), FIELD(tidying),      FIELD(hungry),     FIELD(wanted),
             FIELD(overdue_beats), FIELD(handed_off),   FIELD(filled_end), FIELD(call),
-            FIELD(answer),        FIELD(offered)};
+            FIELD(answer),        FIELD(offered),      FIELD(lone_end)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),    FIELD(key),
@@ -240,7 +242,10 @@ struct Render {
             FIELD(newest_epoch),
             FIELD(origin),
             FIELD(collection_due),
-            FIELD(is_flattening)};
+            FIELD(is_flattening),
+            FIELD(reserved_end),
+            FIELD(shrinks),
+            FIELD(past_requests)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
   static Json of(const PlaneHeader& record) {

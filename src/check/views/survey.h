@@ -33,6 +33,7 @@ struct HostSurvey {
   uint32_t free_slots = 0;
   uint32_t damaged_slots = 0;
   uint64_t used_blocks = 0, held_blocks = 0, pending_frees = 0;
+  bool is_use_known = true;  // if not, `used_blocks` lacks the damaged slots' share
 };
 
 // If some heartbeat looks old, this watches for a few seconds: it may be only a clock that is off.

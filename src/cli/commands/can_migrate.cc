@@ -25,7 +25,8 @@ Status ask_daemon(const Options& options) {
   ASSIGN(const Json state, call_through_restarts(options.image, {{"command", "state"}}));
   ASSIGN(const MountEntry mount, find_mount(options.image));
   const std::string host = state.value("host", "");
-  const bool is_refused = host != options.source && is_drained(mount.mountpoint, host);
+  if (host == options.source) return ok();
+  ASSIGN(const bool is_refused, is_drained(mount.mountpoint, host));
   return is_refused ? fail(host_is_drained(host)) : ok();
 }
 
@@ -36,10 +37,11 @@ Result<Json> describe(const std::string& image) {
   ASSIGN(const uint64_t inode, file_at(image));
   const Json request = {{"command", "ticket"}, {"inode", inode}, {"with_path", true}};
   Json facts = call_through_restarts(image, request).value_or(Json::object());
+  const Result<bool> drained = is_drained(mount.mountpoint, state.value("host", ""));
   facts.update({{"volume", state.value("volume", "")},
                 {"host", state.value("host", "")},
                 {"mountpoint", mount.mountpoint.string()},
-                {"is_drained", is_drained(mount.mountpoint, state.value("host", ""))},
+                {"is_drained", drained ? Json(*drained) : Json()},
                 {"control_socket", mount.control_socket().string()},
                 {"inode", inode}});
   return facts;

@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "check/reading/registry.h"
 #include "check/repair/repair.h"
 #include "cli/report.h"
 
@@ -147,14 +148,24 @@ bool approve(const Options& options, const std::vector<std::string>& plan) {
   return answer == "y" || answer == "yes";
 }
 
+Task<Result<std::string>> find_a_mounted_host(Runtime& runtime, Device& device) {
+  CO_ASSIGN(const check::Reader reader, co_await check::Reader::open(runtime, device));
+  CO_ASSIGN(const check::Registry registry, co_await check::Registry::read(reader));
+  for (const auto& slot : registry.slots) {
+    if (slot && slot->record.state == SlotState::live) co_return slot->record.name;
+  }
+  co_return fail(Code::not_found, "no host is mounted");
+}
+
 Task<Result<int>> check_and_repair(const Options& options, Runtime& runtime, Device& device,
-                                   Key key) {
+                                   Key key, bool& has_a_plan) {
   CO_ASSIGN(check::Report report, co_await check_with_progress(runtime, device));
   OrderedJson outcome{{"plan", OrderedJson::array()}, {"repaired", false}};
   if (!report.findings.empty()) {
     if (!options.json) print_findings(report);
     check::Approval ask = [&](const std::vector<std::string>& plan) {
       outcome["plan"] = plan;
+      has_a_plan = true;
       return approve(options, plan);
     };
     Status repaired =
@@ -174,9 +185,16 @@ Task<Result<int>> check_and_repair(const Options& options, Runtime& runtime, Dev
 Task<Result<int>> repair(const Options& options, Runtime& runtime, Device& device) {
   const Key key = make_key(KeyKind::host, runtime.random());
   CO_TRY(co_await register_if_possible(device, key));
-  Result<int> code = co_await check_and_repair(options, runtime, device, key);
+  const Result<std::string> host = co_await find_a_mounted_host(runtime, device);
+  bool has_a_plan = false;
+  Result<int> code = co_await check_and_repair(options, runtime, device, key, has_a_plan);
   (void)co_await device.unregister_key();
-  co_return code;
+  if (has_a_plan || !host || !failed_with(code, Code::fenced)) co_return code;
+  // A live host removes such a key after two graces, and the check can take longer.
+  co_return fail(Code::busy,
+                 "this command's key is gone, probably since the host {} is using the volume; "
+                 "unmount it on every host first",
+                 *host);
 }
 
 Result<check::Report> check_as_observer(const Target& target) {
@@ -203,12 +221,15 @@ Result<int> mend(const Options& options, const Target& target, check::Report rep
   ASSIGN(const Json answer, call_daemon(target.mountpoint, {{"command", "mend"}}));
   const auto done = answer.value("done", std::vector<std::string>());
   outcome["done"] = done;
-  outcome["repaired"] = true;
   if (!options.json) {
     for (const std::string& line : done) say("{}\n", printable(line));
     say("\nChecking again:\n");
   }
+  const std::vector<check::Finding> before = report.findings;
   ASSIGN(report, check_as_observer(target));
+  outcome["repaired"] = std::ranges::any_of(before, [&](const check::Finding& finding) {
+    return std::ranges::count(report.findings, finding.message, &check::Finding::message) == 0;
+  });
   return show(options, report, outcome);
 }
 
@@ -216,7 +237,10 @@ Result<int> run(const Options& options) {
   ASSIGN(const Target target, resolve_target(options.target));
   if (options.repair && target.daemon) {
     ASSIGN(check::Report report, check_as_observer(target));
-    if (has_damaged_records(report)) return mend(options, target, std::move(report));
+    const bool has_a_bad_copy = std::ranges::count(report.findings, check::Problem::degraded_mirror,
+                                                   &check::Finding::problem) > 0;
+    if (has_damaged_records(report) || has_a_bad_copy)
+      return mend(options, target, std::move(report));
   }
   if (options.repair) return with_device(target.url, std::bind_front(repair, options));
   return observe(target, std::bind_front(only_check, options));

@@ -45,6 +45,7 @@ Result<int> run(const Options& options) {
   if (!fs::is_directory(parent, ignored))
     return fail(Code::not_found, "there is no directory for \"{}\"", options.clone);
   TRY(check_is_one_volume(snapshot.image, parent));
+  TRY(check_hides_no_snapshot(clone));
   ASSIGN(const uint64_t directory, directory_at(parent));
   const std::string name = clone.filename();
   Json request{{"command", "clone"},

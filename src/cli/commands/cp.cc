@@ -11,6 +11,7 @@
 #include "cli/listed_snapshots.h"
 #include "cli/progress_line.h"
 #include "cli/replacement.h"
+#include "cli/snapshot_calls.h"
 #include "cli/source_watch.h"
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
@@ -49,6 +50,7 @@ Result<fs::path> choose_destination(const Options& options) {
     return fail(Code::invalid, "it writes no stream; take a snapshot, and use `atsfs send`");
   if (fs::is_directory(to, ignored)) to /= fs::path(options.from).filename();
   if (!fs::exists(to, ignored)) {
+    TRY(check_hides_no_snapshot(to));
     if (!fs::is_symlink(to, ignored)) return to;
     // Its image may have been deleted, or its volume may not be mounted.
     return fail(Code::invalid, "{} is a link to {}, which is not there; copy to that name instead",

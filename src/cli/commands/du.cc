@@ -1,6 +1,7 @@
 #include <charconv>
 #include <map>
 
+#include "check/reading/maps.h"
 #include "check/views/disk_size.h"
 #include "cli/file_report.h"
 #include "layout/policy.h"
@@ -16,7 +17,7 @@ struct Options : ReportOptions {
 
 struct Usage {
   uint64_t files = 0, damaged_files = 0, snapshots = 0;
-  uint64_t provisioned_bytes = 0, used_bytes = 0;
+  uint64_t provisioned_bytes = 0, used_bytes = 0, map_bytes = 0;
   uint64_t quota_bytes = 0;  // none
 };
 using Usages = std::map<std::string, Usage>;  // by path
@@ -41,9 +42,29 @@ Task<Status> add_quota(const check::Reader& reader, FileId directory, Usage& usa
   co_return ok();
 }
 
+struct Maps {
+  uint64_t blocks = 0;
+  bool is_any_lost = false;
+};
+
+// A quota counts these too. A survey has those of the further versions only for a damaged file.
+Task<Result<Maps>> count_maps(const check::Reader& reader, const FileView& file) {
+  if (!file.has_versions) co_return Maps{file.map_blocks};
+  CO_ASSIGN(const auto root, co_await check::read_root(reader, file.id, false, {}));
+  CO_ASSIGN(const auto headers, co_await check::read_headers(reader, root, {}));
+  uint64_t blocks = root.page.map_block_count() + root.page.index_block_count();
+  for (const check::Header& header : headers) blocks += header.page.map_block_count();
+  co_return Maps{std::max(blocks, file.map_blocks),
+                 std::ranges::count(headers, check::Mirror::lost, &check::Header::mirror) > 0};
+}
+
 Task<Status> add_file(const check::Reader& reader, const FileView& file,
                       std::vector<std::string> paths, Usages& usages) {
-  if (file.is_kept_for_clones) usages["/"].used_bytes += file.live_blocks * block_bytes;
+  CO_ASSIGN(const Maps maps, co_await count_maps(reader, file));
+  if (file.is_kept_for_clones) {
+    usages["/"].used_bytes += file.live_blocks * block_bytes;
+    usages["/"].map_bytes += maps.blocks * block_bytes;
+  }
   if (file.path.empty()) co_return ok();
   if (file.kind == FileKind::directory && paths.back() == file.path)
     CO_TRY(co_await add_quota(reader, file.id, usages[file.path]));
@@ -51,10 +72,11 @@ Task<Status> add_file(const check::Reader& reader, const FileView& file,
   for (const std::string& path : paths) {
     Usage& usage = usages[path];
     usage.files += file.kind == FileKind::regular;
-    usage.damaged_files += file.is_damaged;
+    usage.damaged_files += file.is_damaged || maps.is_any_lost;
     usage.snapshots += file.snapshots.size();
     usage.provisioned_bytes += provisioned;
     usage.used_bytes += file.live_blocks * block_bytes;
+    usage.map_bytes += maps.blocks * block_bytes;
   }
   co_return ok();
 }
@@ -72,7 +94,7 @@ Task<Result<int>> show(const Options& options, const std::string& scope,
   CO_TRY(co_await check::for_each_index(reader.runtime(), files.size(), work));
 
   OrderedJson list = OrderedJson::array();
-  Table table{{"PROVISIONED", "USED", "QUOTA", "FILES", "SNAPSHOTS", "PATH"}};
+  Table table{{"PROVISIONED", "USED", "MAPS", "QUOTA", "FILES", "SNAPSHOTS", "PATH"}};
   for (const auto& [path, usage] : usages) {
     list.push_back(
         {{"path", path},
@@ -81,11 +103,12 @@ Task<Result<int>> show(const Options& options, const std::string& scope,
          {"quota_bytes", usage.quota_bytes ? OrderedJson(usage.quota_bytes) : OrderedJson()},
          {"files", usage.files},
          {"snapshots", usage.snapshots},
-         {"damaged_files", usage.damaged_files}});
+         {"damaged_files", usage.damaged_files},
+         {"map_bytes", usage.map_bytes}});
     table.push_back(
         {format_size(usage.provisioned_bytes), format_size(usage.used_bytes),
-         usage.quota_bytes ? format_size(usage.quota_bytes) : "", fmt::to_string(usage.files),
-         fmt::to_string(usage.snapshots),
+         format_size(usage.map_bytes), usage.quota_bytes ? format_size(usage.quota_bytes) : "",
+         fmt::to_string(usage.files), fmt::to_string(usage.snapshots),
          path + (usage.damaged_files ? "  (some are damaged; run 'atsfs check')" : "")});
   }
   if (options.json) {

@@ -45,12 +45,13 @@ Action define(CLI::App& app) {
   app.add_option("URL", options->url, "The LUN")->required();
   app.add_option("--label", format.label, "A name for the volume");
   app.add_flag("--force", format.force, "Overwrite a LUN that holds data, unless it is in use");
-  // It spares a format for timed fencing its wait for old writes, which --max-io-delay and the
-  // deadlines set; that was not measured. It is off because no look at a LUN shows that none is on
-  // its way. Give it for a LUN that the array has only just made. See
-  // journal/bugs/timed-format-lets-old-writes-in.md.
+  // It spares a format the reading of a thick LUN, and one for timed fencing its wait for old
+  // writes, which --max-io-delay and the deadlines set; that was not measured. It is off because no
+  // look at a LUN shows that none is on its way. Give it for a LUN that the array has only just
+  // made. See journal/bugs/timed-format-lets-old-writes-in.md.
   app.add_flag("--new-lun", format.new_lun,
-               "No host has ever used the LUN, so timed fencing need not wait for old writes");
+               "Nothing has ever used the LUN, so it is only sampled for data, and timed fencing "
+               "need not wait for old writes");
   // It spares the checks, whose time was not measured. It is off because an unfit array corrupts
   // data, and because with no verdict every takeover resets the LUN. Give it only where the checks
   // cannot run, and another LUN of the array has passed. See journal/shown-to-drain.md.

@@ -42,8 +42,8 @@ Result<int> drain(const std::string& mountpoint, const std::string& host) {
 }
 
 Result<int> undrain(const std::string& mountpoint, const std::string& host) {
-  if (!is_drained(mountpoint, host))
-    TRY(report_on(mountpoint, std::bind_front(require_host, host)));
+  ASSIGN(const bool was_drained, is_drained(mountpoint, host));
+  if (!was_drained) TRY(report_on(mountpoint, std::bind_front(require_host, host)));
   TRY(set_drained(mountpoint, host, false));
   say("{} takes guests.\n", host);
   return 0;

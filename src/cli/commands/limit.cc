@@ -3,6 +3,7 @@
 #include "base/parsed_option.h"
 #include "cli/command.h"
 #include "cli/report.h"
+#include "cli/setting_calls.h"
 #include "cli/snapshot_calls.h"
 #include "layout/caps.h"
 #include "machine/control.h"
@@ -38,9 +39,10 @@ Result<int> run(const Options& options) {
   const Result<uint64_t> directory = directory_at(options.image);
   ASSIGN(const uint64_t inode, directory ? directory : image_at(options.image));
   Json request{{"command", "limit"}, {"inode", inode}, {"is_directory", directory.has_value()}};
-  if (options.requests) request["iops"] = *options.requests;
-  if (options.bytes) request["bandwidth"] = *options.bytes;
-  ASSIGN(const Json answer, call_through_restarts(options.image, request));
+  Json settings;
+  if (options.requests) settings["iops"] = *options.requests;
+  if (options.bytes) settings["bandwidth"] = *options.bytes;
+  ASSIGN(const Json answer, call_to_set(options.image, request, settings));
   Caps caps;
   ASSIGN(caps.requests, field<uint64_t>(answer, "iops"));
   ASSIGN(caps.bytes, field<uint64_t>(answer, "bandwidth"));

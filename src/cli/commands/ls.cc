@@ -1,5 +1,6 @@
 #include "cli/file_report.h"
 #include "cli/lost_files.h"
+#include "lease/ticket_stamp.h"
 
 namespace atsfs::cli {
 namespace {
@@ -62,12 +63,15 @@ void show_sizes(const Options& options, const std::vector<FileView>& files) {
   options.json ? print_json({{"files", std::move(list)}}) : print_table(table);
 }
 
-void show_all(const Options& options, std::vector<FileView>& files) {
+void show_all(const Options& options, std::vector<FileView>& files,
+              const std::map<FileIndex, Ticket>& lost) {
   OrderedJson list = OrderedJson::array();
   Table table{{"SIZE", "ALLOCATED", "HOLDER", "PATH"}};
   for (const FileView& file : files) {
     if (!is_listed(options, file)) continue;
     list.push_back(file_json(file));
+    if (const auto hold = lost.find(file.id.index); hold != lost.end() && hold->second != Ticket{})
+      list.back()["guest"] = stamp_of(hold->second);
     table.push_back(to_row(file));
   }
   OrderedJson kept = OrderedJson::array();
@@ -92,12 +96,15 @@ Task<Result<int>> list_files(const Options& options, const check::FileQuery& que
   if (std::ranges::any_of(files, &FileView::is_damaged)) {  // one bad read is not damage
     CO_ASSIGN(files, co_await check::survey_files(reader, query));
   }
+  std::map<FileIndex, Ticket> lost;
   if (!options.lost_by.empty()) {
     CO_TRY(co_await require_known_host(reader, options.lost_by));
-    CO_ASSIGN(const auto lost, co_await find_lost_files(reader, options.lost_by));
+    CO_ASSIGN(lost, co_await find_lost_files(reader, options.lost_by));
     std::erase_if(files, [&](const FileView& file) { return !lost.contains(file.id.index); });
+  } else if (!options.holder.empty() && options.json) {
+    CO_ASSIGN(lost, co_await find_last_tickets(reader));
   }
-  options.only_sizes ? show_sizes(options, files) : show_all(options, files);
+  options.only_sizes ? show_sizes(options, files) : show_all(options, files, lost);
   co_return std::ranges::any_of(files, &FileView::is_damaged) ? 1 : 0;
 }
 

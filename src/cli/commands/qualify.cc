@@ -35,7 +35,7 @@ struct Options {
 
 // Identities take the URLs in turn, so that a preemption has to cross the array's controllers.
 Result<std::unique_ptr<Path>> make_path(EventLoop& loop, OpenOptions options, uint64_t run_id,
-                                        uint32_t identity) {
+                                        bool names_its_port, uint32_t identity) {
   options.role = KeyKind::host;
   options.host_name = "qualify";
   options.machine_id = run_id + identity;
@@ -45,7 +45,7 @@ Result<std::unique_ptr<Path>> make_path(EventLoop& loop, OpenOptions options, ui
     options.host_name += std::to_string(options.machine_id);
     options.has_observers_name = identity != 1;
   }
-  ASSIGN(auto paths, make_paths(loop, options));
+  ASSIGN(auto paths, make_paths(loop, options, names_its_port));
   if (paths.empty()) return fail(Code::invalid, "the URL is empty");
   return std::move(paths[identity % paths.size()]);
 }
@@ -89,7 +89,10 @@ Result<Report> run_checks(const std::string& url, qualify::Options options) {
     say(stderr, "Finishing, so as to leave the LUN as it was. Interrupt again to stop now.\n");
   });
   ASSIGN(const OpenOptions login, login_to(url));
-  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), login, loop.random());
+  const bool names_its_port =
+      !uses_kernel_paths(url) && loop.run(must_name_their_ports(loop, login));
+  qualify::PathMaker maker =
+      std::bind_front(make_path, std::ref(loop), login, loop.random(), names_its_port);
   options.urls = uint32_t(count_paths(url));
   if (is_kernel_device(url) && login.portals.empty()) {
     ASSIGN(maker, kernel_path_maker(loop, url, options));
@@ -245,7 +248,8 @@ Status require_one_lun(const std::string& url) {
   if (uses_kernel_paths(url) || count_paths(url) == 1) return ok();
   EventLoop loop;
   ASSIGN(const OpenOptions login, login_to(url));
-  qualify::PathMaker maker = std::bind_front(make_path, std::ref(loop), login, loop.random());
+  qualify::PathMaker maker =
+      std::bind_front(make_path, std::ref(loop), login, loop.random(), false);
   return loop.run(qualify::require_one_lun(loop, maker, {.urls = uint32_t(count_paths(url))}));
 }
 

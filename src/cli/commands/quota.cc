@@ -2,6 +2,7 @@
 #include "base/parsed_option.h"
 #include "cli/command.h"
 #include "cli/report.h"
+#include "cli/setting_calls.h"
 #include "machine/control.h"
 
 namespace atsfs::cli {
@@ -24,8 +25,9 @@ Result<std::optional<uint64_t>> parse_quota(std::string_view text) {
 Result<int> run(const Options& options) {
   Json request{{"command", "quota"}};
   ASSIGN(request["inode"], directory_at(options.directory));
-  if (options.bytes) request["bytes"] = *options.bytes;
-  ASSIGN(const Json answer, call_through_restarts(options.directory, request));
+  Json settings;
+  if (options.bytes) settings["bytes"] = *options.bytes;
+  ASSIGN(const Json answer, call_to_set(options.directory, request, settings));
   ASSIGN(const uint64_t quota, field<uint64_t>(answer, "bytes"));
   ASSIGN(const uint64_t used, field<uint64_t>(answer, "used_bytes"));
   if (options.json) {

@@ -21,7 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int most_attempts = 100;
+constexpr int most_attempts = 100, most_links = 40;
 constexpr Duration gap_between_attempts = 200ms;
 
 struct Options {
@@ -40,6 +40,7 @@ Status receive_new_image(const fs::path& path, IncomingStream& stream) {
                 path.string(), header.base_name);
   }
   TRY(check_nobody_is_changing(path));
+  TRY(check_hides_no_snapshot(path));
   ASSIGN(const auto staged, StagedFile::create(path, header.mode | 0600));
   const int file = staged->descriptor();
   const bool is_on_a_volume = find_mount(path.parent_path()).has_value();
@@ -77,6 +78,7 @@ Status update_on_a_volume(const fs::path& path, const LockedFile& file, Incoming
   TRY(check_fits(path, stream.header()));
   ASSIGN(const auto spool, StagedFile::create(path, 0600, O_RDWR));
   TRY(stream.spool_to(spool->descriptor()));
+  ASSIGN(const LockedFile turn, hold_for_resizing(path));  // a resize goes by what it has read
   TRY(check_still_named(file.number(), path));
   // The first sync shows that no fence lies between the two openings.
   struct stat image, kept;
@@ -97,11 +99,20 @@ Status update_on_a_volume(const fs::path& path, const LockedFile& file, Incoming
   }
 }
 
+// A link dangles while its file has the name IMAGE.receiving.
+fs::path follow_links(const fs::path& given, std::error_code& error) {
+  fs::path target = given;
+  std::error_code ignored;
+  for (int links = 0; links < most_links && fs::is_symlink(target, ignored); ++links)
+    target = target.parent_path() / fs::read_symlink(target, ignored);
+  return fs::weakly_canonical(check_nobody_is_changing(target) ? given : target, error);
+}
+
 Result<int> run(const Options& options) {
   if (isatty(STDIN_FILENO)) return fail(Code::invalid, "pipe a stream from `atsfs send` to this");
   if (options.image.empty()) return fail(Code::invalid, "the image's name is empty");
   std::error_code error;
-  const fs::path path = fs::weakly_canonical(fs::absolute(options.image, error), error);
+  const fs::path path = follow_links(fs::absolute(options.image, error), error);
   if (error) return fail(Code::io, "cannot follow {}: {}", options.image, error.message());
   fcntl(STDIN_FILENO, F_SETPIPE_SZ, int(block_bytes));
   ASSIGN(const std::optional<StreamHeader> finished, finish_plain_backup(path, options.progress));

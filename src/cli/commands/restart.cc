@@ -64,7 +64,7 @@ Action define(CLI::App& app) {
   // measure. It is off because a mistake in those costs every guest its disks. Give it only when
   // they are surely right. See journal/bugs/reload-with-a-wrong-login.md.
   app.add_flag("--force", options->trusts_login,
-               "Do not try a new URL, initiator name or secret on the array first");
+               "Do not try the URL, initiator name and secret on the array first");
   add_examples(app, {"atsfs restart /srv/vms", "atsfs restart --check /srv/vms"});
   return [options, &app]() -> Result<int> {
     const CLI::App& mount = *app.get_parent()->get_subcommand("mount");

@@ -144,14 +144,16 @@ OrderedJson to_json(const VolumeStatus& status, const check::Reader& reader, con
                     {"region_bytes", geometry.region_blocks * block_bytes},
                     {"max_hosts", geometry.host_slots},
                     {"max_files", geometry.files}};
-  json["space"] = {
-      {"total_bytes", geometry.data_blocks() * block_bytes},
-      {"used_bytes", status.hosts.used_blocks * block_bytes},
-      {"free_bytes", (geometry.data_blocks() - status.hosts.used_blocks) * block_bytes},
-      {"provisioned_bytes", status.count.provisioned_bytes},
-      {"held_bytes", status.hosts.held_blocks * block_bytes},
-      {"zeroed_ahead_bytes", status.zeroed_blocks * block_bytes},
-      {"being_freed_bytes", status.blocks_being_freed * block_bytes}};
+  auto if_known = [&](uint64_t blocks) {
+    return status.hosts.is_use_known ? Json(blocks * block_bytes) : Json();
+  };
+  json["space"] = {{"total_bytes", geometry.data_blocks() * block_bytes},
+                   {"used_bytes", if_known(status.hosts.used_blocks)},
+                   {"free_bytes", if_known(geometry.data_blocks() - status.hosts.used_blocks)},
+                   {"provisioned_bytes", status.count.provisioned_bytes},
+                   {"held_bytes", status.hosts.held_blocks * block_bytes},
+                   {"zeroed_ahead_bytes", status.zeroed_blocks * block_bytes},
+                   {"being_freed_bytes", status.blocks_being_freed * block_bytes}};
   json["files"] = status.count.files;
   json["directories"] = status.count.directories;
   json["counted_at"] =
@@ -230,11 +232,16 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
   const Features off = Features::of_this_program() - superblock.features;
   say("format:  {}, with features: {}{}\n", superblock.format, to_string(superblock.features),
       off ? fmt::format("; 'atsfs upgrade' would add {}", to_string(off)) : "");
-  say("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used), format_blocks(total),
-      100 * used / total, format_size(status.count.provisioned_bytes));
-  say("         {} free, of which hosts hold {}; {} waiting to be freed\n",
-      format_blocks(total - used), format_blocks(status.hosts.held_blocks),
-      format_blocks(status.blocks_being_freed));
+  if (status.hosts.is_use_known) {
+    say("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used), format_blocks(total),
+        100 * used / total, format_size(status.count.provisioned_bytes));
+    say("         {} free, of which hosts hold {}; {} waiting to be freed\n",
+        format_blocks(total - used), format_blocks(status.hosts.held_blocks),
+        format_blocks(status.blocks_being_freed));
+  } else {
+    say("space:   {}, of which an unknown part is used: a slot and a region are damaged\n",
+        format_blocks(total));
+  }
   print_reserve(status, target);
   say("files:   {}, and {}{}\n", status.count.files,
       counted(status.count.directories, "directory", "directories"),

@@ -112,7 +112,14 @@ Action define(CLI::App& app) {
       "If it is interrupted, run it again. An error may come after the change: see `atsfs "
       "status`.\n\n" +
       app.get_footer());
-  return [options] { return run(*options); };
+  return [options, &app]() -> Result<int> {
+    const Deadlines& asked = options->deadlines;
+    if ((app.count("--grace") > 0 && asked.grace == 0s) ||
+        (app.count("--stale-window") > 0 && asked.stale_window == 0s)) {
+      return fail(Code::invalid, "a deadline cannot be 0; leave its option out to keep it");
+    }
+    return run(*options);
+  };
 }
 
 const Command command("upgrade", "Switch on the features of this version of atsfs", define);

@@ -12,6 +12,9 @@ namespace atsfs {
 
 class NameLock;
 
+// What a session does if the target will not use both a header and a data digest.
+enum class WithoutDigests { go_on, warn, refuse };
+
 struct IscsiLogin {
   std::string portal;  // numeric, so that a login needs no name server
   std::string target;
@@ -25,6 +28,7 @@ struct IscsiLogin {
   std::shared_ptr<NameLock> lock;
   size_t seat = 0;
   bool may_write = true;
+  WithoutDigests without_digests = WithoutDigests::go_on;
   std::string chap_user, chap_secret;
   std::string target_user, target_secret;  // what the target must prove in turn, if anything
   std::string interface;                   // the network device to send through, if not any

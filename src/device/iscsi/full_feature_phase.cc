@@ -58,6 +58,7 @@ void FullFeaturePhase::start(Call& call) {
 void FullFeaturePhase::line_up(Call& call) {
   if (!call.command) return send_reset(call);
   ATSFS_ASSERT(!reads(call) || !writes(call));
+  if (call.command->send_by) has_had_a_deadline_ = true;
   call.length = uint32_t(total_bytes(call.command->data_in) + total_bytes(call.command->data_out));
   (scsi::is_urgent(*call.command) ? urgent_ : call.side == 0 ? cores_ : workers_).push_back(&call);
   send_waiting_commands();
@@ -331,6 +332,18 @@ void FullFeaturePhase::note_sent() {
   });
   lock.unlock();
   for (Call* call : done) finish_(*call);
+}
+
+Instant FullFeaturePhase::deadline_of_the_outbox(uint64_t last_bytes) {
+  Instant deadline = Instant::max();
+  if (!has_had_a_deadline_) return deadline;
+  const std::scoped_lock lock(mutex_);
+  for (const Call* call : sent_) {
+    if (call && call->command && call->command->send_by &&
+        !outbox_.has_sent(call->last_pdu + last_bytes))
+      deadline = std::min(deadline, *call->command->send_by);
+  }
+  return deadline;
 }
 
 void FullFeaturePhase::end() {

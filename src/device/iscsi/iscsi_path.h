@@ -43,6 +43,7 @@ class IscsiPath final : public Path {
   ~IscsiPath() override { disconnect(); }
 
   const IscsiLogin& login() const { return *login_; }
+  IscsiLogin login_with_its_group() const;  // once it has logged in
 
   std::string name() const override;
   Task<Status> connect() override { return connect_within(login_limit); }

@@ -64,7 +64,8 @@ Result<std::optional<LoginOutcome>> LoginPhase::receive(const Pdu& pdu) {
   if (status >> 8 > 1) {
     const bool is_full = status == too_many_connections || status == out_of_resources;
     if (is_full) return fail(Code::busy, "{}; {}", describe_refusal(status), scsi::short_of_room);
-    return fail(Code::denied, "{}", describe_refusal(status));
+    const bool is_our_fault = status >> 8 == 2;
+    return fail(is_our_fault ? Code::denied : Code::not_ready, "{}", describe_refusal(status));
   }
 
   expected_status_number_ = header[Field::status_number] + 1;

@@ -141,19 +141,35 @@ bool NameLock::has_dealt_every_bound_portal() const {
   });
 }
 
+IscsiLogin NameLock::last_login(size_t seat) const {
+  const Binding& binding = bindings_[seat];
+  IscsiLogin login{.portal = text(binding.address),
+                   .target = text(binding.target),
+                   .lun = binding.lun,
+                   .initiator = text(binding.initiator),
+                   .session_id = binding.session_id,
+                   .seat = seat,
+                   .chap_user = text(binding.chap_user)};
+  if (binding.group != 0) login.portal_group = std::to_string(binding.group - 1);
+  return login;
+}
+
+std::vector<IscsiLogin> NameLock::renumbered(const IscsiLogin& seen) const {
+  std::vector<IscsiLogin> logins;
+  for (size_t seat = 0; seat < max_seats && seen.portal_group; ++seat) {
+    if (bindings_[seat].portal == portal_id(seen) &&
+        is_bound_to_another_group(seat, *seen.portal_group))
+      logins.push_back(last_login(seat));
+  }
+  return logins;
+}
+
 std::vector<IscsiLogin> NameLock::misplaced(const std::vector<IscsiLogin>& sessions) const {
   std::vector<IscsiLogin> logins;
   for (size_t seat = 0; seat < std::min(sessions.size(), max_seats); ++seat) {
     const Binding& binding = bindings_[seat];
     if (binding.portal == 0 || binding.portal == portal_id(sessions[seat])) continue;
-    logins.push_back({.portal = text(binding.address),
-                      .target = text(binding.target),
-                      .lun = binding.lun,
-                      .initiator = text(binding.initiator),
-                      .session_id = binding.session_id,
-                      .seat = seat,
-                      .chap_user = text(binding.chap_user)});
-    if (binding.group != 0) logins.back().portal_group = std::to_string(binding.group - 1);
+    logins.push_back(last_login(seat));
   }
   return logins;
 }
@@ -165,6 +181,10 @@ std::optional<uint64_t> NameLock::bound_session_id(size_t seat) const {
 
 Task<Status> NameLock::bind(EventLoop& loop, const IscsiLogin& login, const std::string& group) {
   const size_t seat = login.seat;
+  if (only_seats_ && !only_seats_->test(seat)) {
+    co_return fail(Code::denied, "a key of {} could let old writes in; see --no-old-writes",
+                   login.initiator);
+  }
   Binding binding{portal_id(login), login.session_id, login.lun, number_of(group)};
   login.portal.copy(binding.address.data(), sizeof(Text));
   login.target.copy(binding.target.data(), sizeof(Text));
@@ -205,6 +225,12 @@ std::set<uint64_t> NameLock::bound_ports() const {
     ports.insert(port_id(text(binding.target), std::to_string(std::max(binding.group, 1U) - 1)));
   }
   return ports;
+}
+
+void NameLock::keep_to_bound_seats() {
+  only_seats_.emplace();
+  for (size_t seat = 0; seat < max_seats; ++seat)
+    only_seats_->set(seat, bindings_[seat].portal != 0);
 }
 
 NameLock::Keys NameLock::keys() const {
@@ -248,7 +274,7 @@ NameLock::Owner NameLock::last_owner() const {
 void NameLock::note_owner(const Owner& owner) {
   const uint64_t own = owner.other_host.empty() ? owner.key : 0;
   if (own != 0) note_own_key(own);
-  save({own, keys().own});
+  save({only_seats_ ? 0 : own, keys().own});
   std::ofstream(owner_path_) << owner.other_host << '\n'
                              << owner.key << ' ' << keys().owner << '\n';
 }

@@ -46,6 +46,8 @@ class NameLock {
   // The last login of each seat that is bound to another portal than that of its place in the list.
   // It lacks the CHAP secret.
   std::vector<IscsiLogin> misplaced(const std::vector<IscsiLogin>& sessions) const;
+  // Likewise, of each that is bound to the portal of `seen`, but to another group.
+  std::vector<IscsiLogin> renumbered(const IscsiLogin& seen) const;
   const std::string& file() const { return path_; }
 
   std::optional<uint64_t> bound_session_id(size_t seat) const;
@@ -54,6 +56,11 @@ class NameLock {
   void give_up(size_t seat);  // the same, as the program leaves the LUN
   size_t bound_seats() const;
   std::set<uint64_t> bound_ports() const;  // their port_id()s
+
+  // For a daemon that has not shown that the name is free of old writes. Until it has, bind() fails
+  // for any seat that is not bound now, and its key does not become the standing_key().
+  void keep_to_bound_seats();
+  void allow_every_seat() { only_seats_.reset(); }
 
   // Of the daemons whose sessions the bindings cover, the latest first. Older ones drop out.
   std::vector<uint64_t> own_keys() const;
@@ -90,6 +97,7 @@ class NameLock {
     std::array<uint64_t, 15> own{};
   };
 
+  IscsiLogin last_login(size_t seat) const;
   Keys keys() const;
   void save(const Keys& keys);
   Status save(size_t seat, const Binding& binding);
@@ -100,6 +108,7 @@ class NameLock {
   FileDescriptor file_;  // the bindings
   std::array<Binding, max_seats> bindings_{};
   std::bitset<max_seats> dealt_, is_durable_;
+  std::optional<std::bitset<max_seats>> only_seats_;
 };
 
 }  // namespace atsfs

@@ -188,6 +188,8 @@ class Link {
   WorkersUse sharing;
   // A reset has taken it out of use, and it keeps its session if its commands are all answered.
   bool may_outlive_a_reset = false;
+  // It is given no change, so its place is free as soon as its path has gone. See PathSet.
+  bool is_kept_free = false;
   Duration login_patience = login_limit;
   // A path that the operator has added, until its first use. It has carried nothing of the host's.
   enum class Trial : uint8_t { none, pending, failed } trial = Trial::none;

@@ -43,6 +43,22 @@ Duration next_patience(Duration last) {
   return std::min(4 * (was_the_longest ? login_limit : last), limit_of_a_queued_login);
 }
 
+// Whether a login that has just succeeded was one of the fresh ones before the stale window's end.
+bool has_overtaken_older_logins(const Links& links, const Link& link, Instant began) {
+  const std::optional<Instant> end = links.end_of_stale_window();
+  return end && *end - login_limit <= began && began < *end && !links.is_extra(link) &&
+         link.login_patience > login_limit && guard("fresh_login_ends_older_ones");
+}
+
+// One of them may have lost a heartbeat, which is sent again only after its next login.
+void end_logins_of_extra_sessions(Links& links, const Link& path) {
+  for (Link& extra : links.extra()) {
+    if (links.path_of(extra) == path.index() && extra.state() == Link::State::coming_up &&
+        !extra.path().is_connected())
+      extra.path().disconnect();
+  }
+}
+
 Status check_active(const Link& link) {
   if (is_active(link.port.state)) return ok();
   return fail(Code::not_ready, "the array's port is {}", name_of(link.port.state));
@@ -146,8 +162,15 @@ Task<> LinkKeeper::keep_usable(Link& link) {
 // host's good paths wait too. An outage excuses the link, and so ends its rest.
 Task<> LinkKeeper::give_way(Link& link, Duration took) {
   const Instant until = runtime_.now() + std::min(8 * took, longest_rest);
+  // With no key to remove, only its next login ends the changes that it has lost.
+  auto is_awaited = [&] {
+    auto may_serve = [&](const Link& other) { return other.is_wanted() && &other != &link; };
+    return (std::ranges::none_of(links_.all(), may_serve) ||
+            (!registration_.key() && link.has_live_changes())) &&
+           guard("awaited_path_takes_no_rest");
+  };
   while (link.has_failed() && link.is_wanted() && !link.is_gone() && !links_.have_ended() &&
-         runtime_.now() < until && guard("failed_path_gives_way")) {
+         runtime_.now() < until && !is_awaited() && guard("failed_path_gives_way")) {
     co_await links_.changed().wait_for(until - runtime_.now());
   }
 }
@@ -216,19 +239,35 @@ Task<Status> LinkKeeper::end_old_sessions(Link& link) {
   co_return ok();
 }
 
+// A host with no path begins fresh logins 5 s, 2.5 s and 1.25 s before it would be taken over.
+Duration LinkKeeper::patience_within_the_window(Duration patience) const {
+  constexpr Duration shortest = 1s;
+  const std::optional<Instant> end = links_.end_of_stale_window();
+  if (!end || links_.is_any_usable() || patience == login_limit) return patience;
+  const Duration left = *end - runtime_.now();
+  const Duration until_the_next = std::max(left - login_limit, left / 2);
+  const bool is_too_long = shortest <= until_the_next && until_the_next < patience &&
+                           guard("login_is_fresh_before_the_window_ends");
+  return is_too_long ? until_the_next : patience;
+}
+
 // A login that is given up may keep its place in the array's queue, where all hosts are after a
 // reset or an outage. But one that the array has forgotten is only cured by the next.
 Task<Status> LinkKeeper::log_in(Link& link) {
   const bool is_in_a_queue = link.follows_a_reset() && guard("login_keeps_its_place");
-  const Duration limit = is_in_a_queue ? limit_of_a_queued_login : link.login_patience;
+  // The login may be only slow, so the extra sessions go on waiting while the paths begin afresh.
+  const Duration limit = is_in_a_queue           ? limit_of_a_queued_login
+                         : links_.is_extra(link) ? link.login_patience
+                                                 : patience_within_the_window(link.login_patience);
   const Instant began = runtime_.now();
   const Status login = co_await link.path().connect_within(limit);
   if (const Duration took = runtime_.now() - began; took < limit) {
     links_.note_login_time(took);
-  } else if (guard("logins_patience_grows")) {
+  } else if (limit >= link.login_patience && guard("logins_patience_grows")) {
     link.login_patience = next_patience(limit);
   }
   CO_TRY(login);
+  if (has_overtaken_older_logins(links_, link, began)) end_logins_of_extra_sessions(links_, link);
   link.login_patience = login_limit;
   link.note_login(links_.tick());
   links_.changed().notify_all();

@@ -36,6 +36,7 @@ class LinkKeeper {
   Task<Status> check_rollback_mark(Link& link);
   Task<Status> look_for_a_cache(Link& link);
   Task<bool> outlive_reset(Link& link);  // whether the session is kept
+  Duration patience_within_the_window(Duration patience) const;
   Task<Status> log_in(Link& link);
   Task<Status> greet(Link& link);
   Task<Status> end_old_sessions(Link& link);

@@ -113,7 +113,7 @@ bool Links::is_among_best(const Link& link) const {
 
 // The least loaded of the best sessions that answer; equals take turns. One for each path is enough
 // for the core, and lets it send many commands in one system call.
-Link* Links::choose(Standing needed, const Link* avoided, bool at_any_rank) {
+Link* Links::choose(Standing needed, const Link* avoided, bool at_any_rank, bool is_for_a_change) {
   auto load = [&](const Link& link) {
     const bool is_avoided = avoided && path_of(link) == path_of(*avoided);
     return std::tuple(link.traffic.silent_ticks, is_avoided && at_any_rank, link.rank(), is_avoided,
@@ -123,6 +123,7 @@ Link* Links::choose(Standing needed, const Link* avoided, bool at_any_rank) {
   Link* best = nullptr;
   for (size_t i = 0; i < links_.size(); ++i) {
     Link& link = links_[(next_link_ + i) % links_.size()];
+    if (is_for_a_change && link.is_kept_free) continue;
     if (link.is_fit_for(needed) && (!best || load(link) < load(*best))) best = &link;
   }
   if (best) next_link_ = best->index() + 1;

@@ -52,7 +52,7 @@ class Links {
   bool is_among_best(const Link& link) const;  // by rank, and of some use
   // Not on the path of `avoided` if another is as good, or with `at_any_rank` if another will do.
   Link* choose(Standing needed = Standing::established, const Link* avoided = nullptr,
-               bool at_any_rank = false);
+               bool at_any_rank = false, bool is_for_a_change = false);
   Task<Result<Link*>> wait_for_usable();
   // Gives the slower paths a moment to end the attempt that they are making.
   Task<> wait_for_stragglers(std::vector<uint64_t> attempts_before);
@@ -68,6 +68,8 @@ class Links {
   // How long the array took to accept or refuse the last login, or 0 if that was long ago.
   Duration login_time() const;
   void note_login_time(Duration took);
+  std::optional<Instant> end_of_stale_window() const { return end_of_stale_window_; }
+  void set_end_of_stale_window(Instant end) { end_of_stale_window_ = end; }
 
   Disturbances disturbances();  // so far
   uint64_t missed_notices();    // likewise, but only those that a kernel may have kept from us
@@ -124,6 +126,7 @@ class Links {
   uint64_t tick_ = 1, outages_ = 0;
   Duration login_time_{};
   Instant login_timed_at_{};
+  std::optional<Instant> end_of_stale_window_;
   std::optional<Error> ended_;
   Signal changed_{runtime_}, ending_{runtime_};
 };

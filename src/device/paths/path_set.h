@@ -64,6 +64,7 @@ class PathSet {
  private:
   Task<> follow_source();
   bool has_lost_changes(const Link& link) const { return !link.is_dead(burying_[link.index()]); }
+  void keep_a_place_free();
   void part_with(Link& gone);
   Task<> remove_idle_key(Link& gone, uint64_t key);
   void offer_to_workers(Link& link);

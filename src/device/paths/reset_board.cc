@@ -43,7 +43,8 @@ std::optional<Entry> decode(const SectorBytes& bytes) {
 }  // namespace
 
 Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot, IsWanted is_wanted) {
-  if (!sector_ || !guard("hosts_share_a_reset")) co_return co_await resetter_.reset(is_wanted);
+  if (!sector_ || !guard("hosts_share_a_reset"))
+    co_return co_await resetter_.reset(is_wanted, is_moot);
   std::optional<uint64_t> too_early;  // the number that was there first
   // Where logins are slow, hosts come to the board a login apart.
   const Duration gap =
@@ -69,28 +70,29 @@ Task<Status> ResetBoard::await_reset(std::function<bool()> is_moot, IsWanted is_
     if (entry.is_under_way) most_looks = std::min(most_looks + 1, 3 * max_looks);
     // We won, and the reply was lost.
     if (entry.is_under_way && *bytes == mine)
-      co_return co_await lead(mine, entry.number, is_wanted);
+      co_return co_await lead(mine, entry.number, is_wanted, is_moot);
 
     if (unchanged >= (entry.is_under_way ? looks_for_a_leader : looks_for_company)) {
       // A leader that withdraws keeps the others waiting, so the question comes before the post.
       if (is_wanted) CO_TRY(co_await check_wanted(is_wanted));
       mine = encode({entry.number + 1, true}, runtime_.random());
       const Status won = co_await swap(*bytes, mine);
-      if (won) co_return co_await lead(mine, entry.number + 1, is_wanted);
+      if (won) co_return co_await lead(mine, entry.number + 1, is_wanted, is_moot);
     } else if (!entry.is_under_way && !std::exchange(has_asked, true)) {
       // Any change makes the others wait a little longer, so one that loses has done as well.
       const SectorBytes touched = encode(entry, runtime_.random());
       if (const Status won = co_await swap(*bytes, touched)) last = touched;
     }
   }
-  co_return co_await resetter_.reset(is_wanted);
+  co_return co_await resetter_.reset(is_wanted, is_moot);
 }
 
-Task<Status> ResetBoard::lead(SectorBytes begun, uint64_t number, IsWanted is_wanted) {
+Task<Status> ResetBoard::lead(SectorBytes begun, uint64_t number, IsWanted is_wanted,
+                              std::function<bool()> is_moot) {
   Lead lead{number, {begun}, Signal(runtime_)};
   TaskGroup renewing(runtime_);
   renewing.spawn(renew(lead));
-  const Status reset = co_await resetter_.reset(is_wanted);
+  const Status reset = co_await resetter_.reset(is_wanted, is_moot);
   lead.is_over = true;
   lead.ended.notify_all();
   (void)co_await renewing.join();

@@ -33,7 +33,8 @@ class ResetBoard {
     bool is_over = false;
   };
 
-  Task<Status> lead(SectorBytes begun, uint64_t number, IsWanted is_wanted);
+  Task<Status> lead(SectorBytes begun, uint64_t number, IsWanted is_wanted,
+                    std::function<bool()> is_moot);
   Task<> renew(Lead& lead);
   Task<> tell(Lead& lead, bool is_under_way);
   // Each is sent once, and fails with Code::not_ready if it is worth another try.

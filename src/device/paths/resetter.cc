@@ -18,7 +18,7 @@ Task<Status> check_wanted(const IsWanted& is_wanted) {
 }
 
 // Each reset disturbs every host, and the takeovers after a crash of all hosts each want one.
-Task<Status> Resetter::reset(IsWanted is_wanted) {
+Task<Status> Resetter::reset(IsWanted is_wanted, std::function<bool()> is_moot) {
   const uint64_t needed = resets_begun_ + 1;
   give_up_on_a_forgotten_reset();
   auto turn = co_await resetting_.acquire();
@@ -37,6 +37,9 @@ Task<Status> Resetter::reset(IsWanted is_wanted) {
     bool was_answered = false;
     do {
       CO_ASSIGN(was_answered, co_await send_reset());
+      // The path that it was for may have logged in again meanwhile.
+      if (!was_answered && is_moot && is_moot())
+        co_return fail(Code::not_ready, "the reset is no longer needed");
     } while (!was_answered && !is_wanted);
     if (!was_answered) continue;
     ATSFS_ASSERT(number >= needed && number == resets_begun_);

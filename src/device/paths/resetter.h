@@ -16,7 +16,7 @@ class Resetter {
   Resetter(Runtime& runtime, Links& links, KnownLun& lun)
       : runtime_(runtime), links_(links), lun_(lun), resetting_(runtime) {}
 
-  Task<Status> reset(IsWanted is_wanted = {});
+  Task<Status> reset(IsWanted is_wanted = {}, std::function<bool()> is_moot = {});
   bool has_begun() const;  // the array has announced a reset since ours, which has no reply yet
   // Unless PREEMPT AND ABORT alone was shown to end the victim's commands.
   bool is_needed_after_preemption() const;

@@ -28,6 +28,9 @@ struct Command {
   Buffers data_out;  // at most one of these two has any bytes
   Buffers data_in;
   bool is_control = false;  // a heartbeat waits for it, whatever its kind
+  // A path that keeps it waiting ends the session rather than send any of it after this time, which
+  // may move meanwhile. Only for a session that no worker uses.
+  const Instant* send_by = nullptr;
 };
 
 enum class Outcome : uint8_t {

@@ -7,6 +7,7 @@ import dataclasses
 from history.checks.history import READER_LAG, Handle, Violation
 from history.checks.progress import outages, saves
 from history.checks.spans import Spans
+from history.clients.resumed_guests import RESUMED
 from history.clients.stamps import ZEROS
 from history.record import NEVER, Entry
 from history.settings import MIB
@@ -97,19 +98,25 @@ class FileContents:
 
     def _as_answered(self, read):
         """The kernel splits a read after a MiB, and returns the first part if the second fails.
-        That is no end of file, provided that the handle has indeed failed from then on, and that
-        its host had been killed or taken over by then."""
+        That is no end of file, provided that there was such a failure."""
         if read.length <= MIB or sum(length for length, _ in read.result) != MIB:
             return read
-        handle = self.history.handles[read.handle]
-        later = [each for each in handle.requests if each.start > read.end]
-        if not later or any(each.error not in FAILURES for each in later):
-            return read
-        failed = outages(self.history, read.host, saves(self.history)[read.host])
-        if not failed.touching(handle.opened.start, read.end):
+        if not self.history.met_failing_commands(read) and not self._ended_its_handle(read):
             return read
         self.history.tally["reads cut short by a failure"] += 1
         return dataclasses.replace(read, length=MIB)
+
+    def _ended_its_handle(self, read):
+        """The handle has failed from then on, or until its guest was resumed, and its host had been
+        killed or taken over by then."""
+        handle = self.history.handles[read.handle]
+        resumes = (each for each in handle.resumes if each.result["state"] == RESUMED)
+        until = min((each.start for each in resumes if each.start > read.end), default=NEVER)
+        later = [each for each in handle.requests if read.end < each.start and each.end <= until]
+        if (not later and until == NEVER) or any(each.error not in FAILURES for each in later):
+            return False
+        failed = outages(self.history, read.host, saves(self.history)[read.host])
+        return bool(failed.touching(handle.opened.start, read.end))
 
     def _check_read(self, read):
         nearby = {

@@ -4,7 +4,7 @@ until then. What it reads afterwards is judged by `contents`."""
 import re
 
 from history.checks.history import AUDIT_LAG, CHANGES, LOCKS, NO_SILENCE, Violation
-from history.checks.progress import setbacks
+from history.checks.progress import may_have_changed_the_size, setbacks
 from history.checks.spans import Spans
 from history.clients.resumed_guests import HELD, ON_A_SOCKET, REFUSED, RESUMED, SUSPENDED, UNANSWERED
 from history.record import NEVER
@@ -30,7 +30,9 @@ class Guest:
         self.failures = [
             entry
             for entry in self.requests
-            if entry.error == "EIO" and not history.met_failing_commands(entry)
+            if entry.error == "EIO"
+            and not history.met_failing_commands(entry)
+            and (self.way in HELD or not may_have_changed_the_size(history, entry))
         ]
         self.rivals = [
             entry

@@ -5,10 +5,13 @@ import bisect
 import collections
 import os
 
-from history.checks.history import Violation
+from history.checks.history import AUDIT_LAG, Violation
+from history.checks.progress import outages, saves, setbacks
 from history.clients.stamps import ZEROS
 
 CHANGES = ("write", "rollback_snapshot", "clone_snapshot")
+STILL_HELD = ("cannot be rolled back while it is in use", "a program has locked it",
+              "on this host is using this file", "two hosts cannot take one instant")
 
 
 def contents_of(read):
@@ -68,6 +71,21 @@ def judge(history, guest):
         history.tally[verb + "s"] += sum(each.kind == verb + "_snapshot" and each.ok for each in guest.changes)
 
 
+def has_a_cause(history, command):
+    """A command goes on through its peers' stalls, deaths and takeovers. But any of them may be
+    the holder that does its work, or may not have been able to let go of a disk yet."""
+    since = command.start - history.settings.reclaim_deadline
+    is_down = outages(history, command.host, saves(history)[command.host]).touching(command.start, command.end)
+    if is_down and any(since < each.end and each.start < command.end + AUDIT_LAG
+                       for each in setbacks(history, command.host)):
+        return True
+    if any(words in command.error for words in STILL_HELD):
+        return any(history.trouble(host).touching(command.start, command.end) for host in history.settings.names)
+    cause = "run_out_of_space" if command.error == "ENOSPC" else "fail_commands"
+    return any(fault.path == cause and fault.start < command.end and command.start < fault.end
+               for fault in history.faults)
+
+
 def check_snapshots(history):
     calls = history.snapshot_calls
     opens = {entry.id: entry for entry in calls if entry.kind in ("open", "create", "export")}
@@ -77,10 +95,7 @@ def check_snapshots(history):
         guests[path.partition(os.sep)[0]].append(entry)
         if entry.kind == "open" and "@" in path and entry.error == "ENOENT":
             yield Violation("P11", "a snapshot that was taken is missing", (entry,))
-        since = entry.start - history.settings.reclaim_deadline
-        troubles = *history.faults, *history.fences, *history.by_kind["overload"]
-        is_excused = any(each.start < entry.end and since < each.end for each in troubles)
-        if entry.kind.endswith("_snapshot") and entry.error and not is_excused:
-            yield Violation("P8", "a command for snapshots failed with no fault", (entry,))
+        if entry.kind.endswith("_snapshot") and entry.error and not has_a_cause(history, entry):
+            yield Violation("P8", "a command for snapshots failed, and no fault explains that error", (entry,))
     for entries in guests.values():
         yield from judge(history, Guest(entries, opens))

@@ -50,6 +50,17 @@ def large_read_stops_short_on_a_handle_that_works(story, falsified):
 
 
 @STORIES.of("P1", contents.check_contents)
+def large_read_stops_short_while_the_array_fails_commands(story, falsified):
+    image = story.open("h0")
+    image.do("write", offset=MIB, length=BLOCK)
+    image.do("fsync")
+    story.fault("fail_commands", "h0", 2)
+    story.wait(2.1 if falsified else 1.9)
+    image.do("read", length=2 * MIB, result=[[MIB, ZEROS]])
+    image.do("fsync")
+
+
+@STORIES.of("P1", contents.check_contents)
 def large_read_stops_short_before_its_host_fails(story, falsified):
     image = story.open("h0")
     image.do("write", offset=MIB, length=BLOCK)

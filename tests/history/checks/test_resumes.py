@@ -5,6 +5,7 @@ import pytest
 from history.checks import contents, resumes
 from history.checks.stories import FILE, Stories, Story
 from history.clients.stamps import ZEROS
+from history.settings import MIB
 
 STORIES = Stories()
 OTHER = {"file": FILE + 1, "path": f"pool0/{FILE + 1:x}.1"}
@@ -313,6 +314,34 @@ def failed_write_is_sent_again_after_the_resume(story, falsified):
     guest.resume()
     guest.disk.read(ZEROS if falsified else failed)
     guest.disk.read(failed)
+
+
+@STORIES.of("P3", resumes.check_suspended)
+def a_size_in_doubt_is_no_suspension(story, falsified):
+    guest = Guest(story)
+    story.fault("run_out_of_space", "h1" if falsified else "h0", 2)
+    guest.disk.do("truncate", error="EIO")
+    guest.disk.write()
+
+
+@STORIES.of("P3", resumes.check_suspended)
+def a_full_array_excuses_no_other_failure_of_a_guest(story, falsified):
+    guest = Guest(story)
+    story.fault("run_out_of_space", "h0", 2)
+    guest.fail()
+    guest.disk.write(error="" if falsified else "EIO")
+
+
+@STORIES.of("P1", contents.check_contents)
+def large_read_stops_short_at_a_fence_before_a_resume(story, falsified):
+    guest = Guest(story)
+    guest.disk.write(offset=2 * MIB)
+    guest.disk.do("fsync")
+    guest.fence()
+    guest.disk.do("read", offset=MIB, length=2 * MIB, result=[[MIB, ZEROS]])
+    guest.disk.do("fsync", error="" if falsified else "EIO")
+    guest.resume()
+    guest.disk.write()
 
 
 @pytest.mark.parametrize("falsified", [False, True])

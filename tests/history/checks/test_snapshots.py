@@ -33,7 +33,8 @@ class Guest(Story):
 
     def promises_broken(self):
         entries = sorted(self.entries, key=lambda entry: entry.start)
-        history = History(self.settings, [], snapshot_calls=entries)
+        faults = [entry for entry in entries if entry.kind == "fault"]
+        history = History(self.settings, faults, snapshot_calls=[each for each in entries if each not in faults])
         return {violation.promise for violation in check_snapshots(history)}
 
 
@@ -71,3 +72,16 @@ def test_a_failure_needs_a_fault():
     guest = Guest()
     guest.rolls_back(error="it is in use")
     assert guest.promises_broken() == {"P8"}
+
+
+@pytest.mark.parametrize("error, fault, host, is_a_cause", [
+    ("Input/output error", "kill", "h1", True), ("Input/output error", "kill", "h0", False),
+    ("Input/output error", "stall_fabric", "h1", False), ("Input/output error", "fail_commands", "h0", True),
+    ("ENOSPC", "run_out_of_space", "h0", True), ("ENOSPC", "fail_commands", "h0", False),
+    ("a program has locked it", "pause", "h0", True),
+])
+def test_the_fault_must_fit_the_error(error, fault, host, is_a_cause):
+    guest = Guest()
+    guest.fault(fault, host, seconds=1)
+    guest.rolls_back(error=error)
+    assert guest.promises_broken() == (set() if is_a_cause else {"P8"})

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import os
 import time
+from pathlib import Path
 
 from history.clients.export import ExportedImage
 from history.clients.file_export import ExportedFile, FileExport
@@ -13,6 +14,7 @@ from history.clients.multi_host import MultiHostUser
 
 FLOOD_DEPTH = 32
 BOOTS_PER_IMAGE = 8
+STALE_SOURCE, WITHOUT_LOCKS = ("stale", "source"), ("without", "locks")
 
 
 def note_move(how, source, target):
@@ -40,9 +42,29 @@ def withdraw(source, mount):
         source.withdraw_from(mount)
 
 
-class MigratingGuest(MultiHostUser):
+class Migrant(MultiHostUser):
+    """A failed migration may keep its image from everyone for a minute, and its user waits that out.
+    So if no user has brought about one of its `events` by the end of the load, it goes on."""
+
+    events = ()
+
+    def live(self):
+        super().live()
+        give_up = self.settings.end + self.settings.reclaim_deadline
+        while not all(self.mark_of(event).exists() for event in self.events) and self.clock.now() < give_up:
+            self.last_moment = self.clock.now() + self.settings.window
+            super().live()
+
+    def mark_of(self, event):
+        return Path(self.folder, " ".join(event) + ".seen")
+
+
+class MigratingGuest(Migrant):
     """A guest on the fast path with a deep queue, which migrates until something fails. Then its
     image is read through the mount of another host."""
+
+    events = (STALE_SOURCE,)
+    has_resumed_a_source = False  # a slow run has too few migrations to leave that to chance
 
     def use(self, path):
         with contextlib.suppress(OSError):
@@ -69,8 +91,10 @@ class MigratingGuest(MultiHostUser):
                 target.arrive(memory, source)
                 io = GuestIo(target, self.choices, 0)
                 io.take()
-                if self.choices.random() < 0.3:
+                if self.choices.random() < 0.3 or not self.has_resumed_a_source:
+                    self.has_resumed_a_source = True
                     source.resume()
+                    self.mark_of(STALE_SOURCE).touch()
                 io.verify()
                 source = target
             source.fsync()
@@ -108,8 +132,10 @@ class MigratingGuest(MultiHostUser):
             answer.result()
 
 
-class MigratingGuestWithoutLocks(MultiHostUser):
+class MigratingGuestWithoutLocks(Migrant):
     """A guest on the mount whose QEMU takes no locks, as Proxmox's. Only `--from` lets it move."""
+
+    events = (WITHOUT_LOCKS,)
 
     def use(self, path):
         with contextlib.suppress(OSError):
@@ -169,6 +195,7 @@ class MigratingGuestWithoutLocks(MultiHostUser):
         ):
             new.take()
         note_move("without locks", source, target)
+        self.mark_of(WITHOUT_LOCKS).touch()
         self.try_to_write(source)
         new.verify()
         return target
@@ -181,6 +208,8 @@ class MigratingGuestWithoutLocks(MultiHostUser):
 class MigratingGuestWithLocks(MigratingGuest):
     """A guest whose QEMU takes locks. It moves among three hosts, and between their mounts and their
     file exports. Those are made once, and must outlast the guest's failures and the hosts'."""
+
+    events = (("file", "mount"), ("mount", "file"), ("file", "file"))
 
     def use(self, path):
         with contextlib.ExitStack() as stack:
@@ -218,6 +247,7 @@ class MigratingGuestWithLocks(MigratingGuest):
                     note_right(target, source, began)
                     self.run_on(target)
                     note_move("with locks", source, target)
+                    self.mark_of((source.through, target.through)).touch()
                     stale.append(source)
                     source = target
             source.depart()  # so that nothing but their age keeps the others out
@@ -229,7 +259,7 @@ class MigratingGuestWithLocks(MigratingGuest):
         host = self.choices.choice([name for name in self.exports if name != but])
         mount = running.enter_context(Mount(self.recorder(host), self.exports[host].mountpoint))
         flags = os.O_RDWR | self.choices.choice([0, os.O_DIRECT, os.O_DIRECT])
-        if self.choices.random() < 0.3:
+        if self.front_end_after(source) == "mount":
             image = mount.open(path, flags)
         else:
             image = ExportedFile(mount, path, flags, self.exports[host])
@@ -237,6 +267,12 @@ class MigratingGuestWithLocks(MigratingGuest):
         if source:
             running.enter_context(ticket_left(source, mount))
         return running.enter_context(image.in_a_qemu(*["-incoming"] * bool(source)))
+
+    def front_end_after(self, source):
+        """Each kind of move is made once first, since a slow run has too few to leave that to chance."""
+        drawn = "mount" if self.choices.random() < 0.3 else "file"
+        owed = (move for move in self.events if not self.mark_of(move).exists())
+        return next((to for start, to in owed if source and start == source.through), drawn)
 
     def run_on(self, image):
         image.lock("lock")

@@ -208,6 +208,8 @@ class SmallFiles:
         turn = int(self.recorder.clock.now() / RACE_SECONDS) + 1
         path, draft = f"{TOP}/races/{turn}", f"{TOP}/own/{self.recorder.new_id():x}"
         way = self.choices.choices(["create", "mkdir", "rename", None], [1, 1, 1, 9])[0]
+        if not way and self._is_bound_to_race():
+            way = "create"
         if way == "rename":
             with opened(mount, draft, os.O_CREAT | os.O_WRONLY):
                 pass
@@ -229,6 +231,11 @@ class SmallFiles:
             with contextlib.suppress(FileNotFoundError):
                 with self.recorder.request("unlink_draft", path=draft):
                     os.unlink(draft, dir_fd=mount.root)
+
+    def _is_bound_to_race(self):
+        """After the last fault two hosts miss no race, so that some name is sure to be contested."""
+        is_calm = self.recorder.clock.now() > self.settings.end - self.settings.calm
+        return is_calm and self.recorder.host in self.settings.names[:2]
 
     def move(self, mount):
         """Directories go into each other. Two moves that cross would make a loop."""

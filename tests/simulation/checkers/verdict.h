@@ -53,9 +53,10 @@ struct Fate {
   bool is_leaving = false;                 // it has begun to unmount
   std::optional<Duration> met_full_array;  // when a command was last refused for want of space
   Duration last_beat{};                    // when it last wrote its own slot
-  Duration watching_since{};               // its mount, or the last jump of its clock
-  int asking = 0;                          // requests under way that may need a silent host
-  Duration last_asked{};                   // when one of those last ended
+  Duration mounted_at{};
+  Duration watching_since{};  // its mount, or the last jump of its clock
+  int asking = 0;             // requests under way that may need a silent host
+  Duration last_asked{};      // when one of those last ended
 };
 
 // Marks such a request, for as long as it lives.

@@ -98,7 +98,7 @@ Task<Status> Life::mount(san::Array& array) {
   options.inherited_files = inherited_files;
   const Asking for_a_slot_and_a_name(fate, timeline_);
   CO_ASSIGN(volume_, co_await Volume::mount(runtime(), *device_, options));
-  fate.watching_since = timeline_.now().time;
+  fate.mounted_at = fate.watching_since = timeline_.now().time;
   co_return ok();
 }
 

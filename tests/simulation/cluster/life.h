@@ -40,8 +40,9 @@ struct Machine {
   MountOptions mount;
   std::unique_ptr<HeapMemory> memory;  // its run directory
   bool has_damaged_memory = false;
-  std::vector<Life*> mounted;  // every life that has got that far
-  int evictions_running = 0;   // each may hit a life that has yet to begin
+  Duration slot_lost_until = -1h;  // its slot was destroyed then, and no host had a copy (D65)
+  std::vector<Life*> mounted;      // every life that has got that far
+  int evictions_running = 0;       // each may hit a life that has yet to begin
 };
 
 class Life {
@@ -65,7 +66,7 @@ class Life {
 
   Volume& volume() { return *volume_; }
   Device& device() { return *device_; }
-  Machine& machine() { return machine_; }
+  Machine& machine() const { return machine_; }
   VirtualHost& runtime() { return machine_.runtime; }
   size_t workers() const { return workers_.size(); }
   VirtualWorker& worker(ThreadId worker) { return workers_.at(worker.value - 1); }
@@ -79,6 +80,9 @@ class Life {
 
   Fate fate;
   std::set<FileId> opened;  // at any time
+  // When the array first showed it that life in its slot. Only for the first page, and if hosts
+  // mend.
+  std::map<Incarnation, Duration> lives_read;
   // Copies, since its machine may be given another version or other files while it runs.
   const Features known_features;
   const std::vector<InheritedFile> inherited_files;

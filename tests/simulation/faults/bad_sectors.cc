@@ -8,12 +8,31 @@ namespace {
 
 constexpr Duration tending_interval = 100ms;
 
-void excuse(Referee& referee, Sector page, Duration duration) {
-  if (mend::kind_at(referee.cluster().geometry(), page) == mend::Kind::slots) {
-    referee.note_outage(duration);
-  } else {
-    referee.note_all_stalled(duration);
+// A host must read the slots as it joins, and after each scheduled heartbeat.
+bool must_have_read(SimulatedCluster& cluster, const Fate& fate, const std::string& name) {
+  Duration joined{};
+  for (Life& life : cluster.lives()) {
+    if (life.machine().mount.host_name == name) joined = std::max(joined, life.fate.mounted_at);
   }
+  const Duration beat = cluster.options().format.deadlines().beat_interval();
+  return fate.mounted_at > joined + beat || fate.last_beat > joined + 2 * beat;
+}
+
+// The answer has arrived if a heartbeat has followed, or if no fault can have lost it.
+std::vector<bool> who_knows(Referee& referee, Incarnation owner, const std::string& name) {
+  SimulatedCluster& cluster = referee.cluster();
+  std::vector<bool> knows(cluster.hosts());
+  for (size_t host = 0; host < cluster.hosts(); ++host) {
+    if (!cluster.has_started(host)) continue;
+    Life& life = cluster.life(host);
+    const auto read = life.lives_read.find(owner);
+    const bool has_read =
+        read != life.lives_read.end() && (life.fate.last_beat > read->second ||
+                                          !referee.may_have_lost_an_answer(life, read->second));
+    knows[host] = has_read || must_have_read(cluster, life.fate, name) ||
+                  (life.has_mounted() && life.volume().incarnation() == owner);
+  }
+  return knows;
 }
 
 }  // namespace
@@ -21,7 +40,7 @@ void excuse(Referee& referee, Sector page, Duration duration) {
 void destroy(Referee& referee, san::SectorRange sectors, Harm harm) {
   SimulatedCluster& cluster = referee.cluster();
   trace("{} sectors from {} are destroyed, with harm {}", sectors.count, sectors.first, int(harm));
-  excuse(referee, {sectors.first}, 6 * cluster.options().format.deadlines().grace);
+  referee.note_damage(sectors, harm == Harm::unreadable);
   cluster.note_damage({sectors.first});
   if (harm == Harm::unreadable) {
     ATSFS_ASSERT(cluster.array().spoil(sectors).has_value());
@@ -32,37 +51,42 @@ void destroy(Referee& referee, san::SectorRange sectors, Harm harm) {
   }
 }
 
-bool is_mended(SimulatedCluster& cluster, Sector page) {
-  if (cluster.array().is_spoilt({page.value, page_sectors})) return false;
-  for (Sector address = page; address < page + page_sectors; ++address) {
-    SectorBytes bytes;
-    cluster.array().peek(address, bytes);
-    if (mend::is_damaged(bytes, cluster.geometry(), address)) return false;
-  }
-  return true;
-}
-
 BadSectors::BadSectors(Referee& referee, uint64_t seed, Duration mean_gap)
     : referee_(referee), cluster_(referee.cluster()), dice_(seed * 17 + 7), mean_gap_(mean_gap) {
   tend();
 }
 
-// One that begins beside destroyed slots has nothing to compare its memory with.
+// One that begins beside destroyed slots has nothing to compare its memory with, unless their
+// owner, or a peer that has read them, lives until they are mended.
 void BadSectors::excuse_new_lives() {
   const bool are_slots_hit = page_ == cluster_.geometry().slot_table;
   serving_.resize(cluster_.hosts());
+  is_a_witness_.resize(cluster_.hosts());
   for (size_t host = 0; host < cluster_.hosts(); ++host) {
     if (!cluster_.has_started(host)) continue;
     Life& life = cluster_.life(host);
     const Life* before = std::exchange(serving_[host], life.is_serving() ? &life : nullptr);
-    if (are_slots_hit && (before != &life || !life.is_serving()))
-      cluster_.machine(host).has_damaged_memory = true;
+    const bool has_served = before == &life && life.is_serving() && !life.fate.shut_out.has_come();
+    is_a_witness_[host] = has_served && (is_a_witness_[host] || !are_slots_hit);
+  }
+  if (!are_slots_hit) return;
+  for (size_t index = 0; index < owners_.size(); ++index) {
+    SectorBytes bytes;
+    cluster_.array().peek(*page_ + index, bytes);
+    if (slot_in(bytes).state == SlotState::live) owners_[index].clear();  // it has written it again
+    bool is_known = false;
+    for (size_t host = 0; host < cluster_.hosts(); ++host)
+      is_known |= is_a_witness_[host] && has_read_[index][host];
+    for (size_t host = 0; host < cluster_.hosts() && !is_known; ++host) {
+      Machine& machine = cluster_.machine(host);
+      if (machine.mount.host_name == owners_[index])
+        machine.slot_lost_until = cluster_.world().elapsed();
+    }
   }
 }
 
 void BadSectors::tend() {
   timer_ = cluster_.world().schedule(tending_interval, [this] { tend(); });
-  if (page_) excuse(referee_, *page_, cluster_.options().format.deadlines().grace);
   if (page_) cluster_.note_still_damaged(struck_);
   excuse_new_lives();
   if (page_ && is_mended(cluster_, *page_)) page_.reset();
@@ -92,6 +116,15 @@ void BadSectors::strike() {
        geometry.directory(file), geometry.name_table + dice_.below(geometry.name_buckets()),
        geometry.file_table, geometry.file_table});
   is_count_in_doubt_ |= sector == geometry.slot_table;
+  owners_.clear();
+  has_read_.clear();
+  for (uint64_t index = 0; sector == geometry.slot_table && index < page_sectors; ++index) {
+    SectorBytes bytes;
+    cluster_.array().peek(sector + index, bytes);
+    owners_.push_back(slot_in(bytes).name);
+    has_read_.push_back(
+        who_knows(referee_, {{uint16_t(index)}, slot_in(bytes).number}, owners_.back()));
+  }
   if (sector != geometry.file_table) {
     page_ = struck_ = mend::page_of(sector);
     return destroy(referee_, {page_->value, page_sectors}, all_harms[dice_.below(3)]);

@@ -9,9 +9,9 @@ namespace atsfs::sim {
 enum class Harm { unreadable, noise, zeros };
 inline constexpr std::array all_harms{Harm::unreadable, Harm::noise, Harm::zeros};
 
-// It excuses delays, and for slots a reset, but no error. `sectors` is a page or a part of one.
+// damage_excuses.h says what it excuses, which is no error.
+// `sectors` is a page or a part of one.
 void destroy(Referee& referee, san::SectorRange sectors, Harm harm);
-bool is_mended(SimulatedCluster& cluster, Sector page);
 
 // For the random mix: one page at a time, and the next only once that one is mended. It spares the
 // inodes and the attributes of files, whose loss no history could follow.
@@ -37,7 +37,10 @@ class BadSectors {
   Duration mean_gap_;
   std::optional<Sector> page_;
   std::vector<const Life*> serving_;  // by host, at the last look
-  Sector struck_;                     // the first sector of it that was destroyed
+  std::vector<bool> is_a_witness_;    // by host: it has served since the slots were last whole
+  std::vector<std::string> owners_;   // of the slots in the page, when it was last destroyed
+  std::vector<std::vector<bool>> has_read_;  // by slot and host, at that time
+  Sector struck_;                            // the first sector of it that was destroyed
   bool is_finishing_ = false, is_count_in_doubt_ = false;
   TimerId timer_;
   TaskGroup operators_{cluster_.world()};

@@ -10,6 +10,19 @@ namespace {
 // What a host may lose, beyond the fault itself, in finding out and logging in again.
 constexpr Duration reconnection = 1s;
 
+// A host that reads one slot alone, to follow its journal, keeps no copy (D65).
+void note_slots_read(SimulatedCluster& cluster, Life& life, san::SectorRange read) {
+  if (!cluster.options().mount.mends || read.count == 1) return;
+  for (SlotIndex index; index.value < page_sectors; ++index) {
+    const Sector address = cluster.geometry().slot_table + index.value;
+    if (!read.overlaps({address.value, 1})) continue;
+    SectorBytes bytes;
+    cluster.array().peek(address, bytes);
+    if (const auto slot = decode<SlotRecord>(bytes, cluster.geometry(), address))
+      life.lives_read.try_emplace({index, slot->record.number}, cluster.world().elapsed());
+  }
+}
+
 }  // namespace
 
 Faults::Faults(Referee& referee) : referee_(referee), cluster_(referee.cluster()) {
@@ -47,6 +60,8 @@ void Faults::observe(Life& life, const san::AuditEvent& event) {
     const uint64_t slot = command.ranges.front().first - cluster_.geometry().slot_table.value;
     if (slot < cluster_.geometry().slot_count()) referee_.note_look(life, {uint16_t(slot)});
   }
+  if (command.operation == san::Operation::read && event.reply->good())
+    note_slots_read(cluster_, life, command.ranges.front());
   if (event.reply->sense == san::sense::space_allocation_failed) referee_.note_array_full(life);
   if (command.operation == san::Operation::flush && event.reply->good())
     unflushed_metadata_.clear();

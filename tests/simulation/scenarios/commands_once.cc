@@ -94,6 +94,51 @@ SCENARIO(a_repeated_create_does_not_bring_back_a_deleted_snapshot) {
   }
 }
 
+SCENARIO(a_repeated_create_fails_only_if_the_table_may_have_forgotten_it) {
+  for (const bool was_taken : {false, true}) {
+    OnceStage stage(seed);
+    auto take_and_delete = [&](size_t count) {
+      for (; count > 0; --count) {
+        stage.must(stage.on(1).create({stage.file}, "other"));
+        stage.must(stage.on(1).remove(stage.file, "other"));
+      }
+    };
+    take_and_delete(max_past_requests + 1);
+    SnapshotCall again = repetition;
+    again.count_before = stage.must(stage.on(0).count_past_requests({stage.file}));
+    if (was_taken) {
+      stage.must(stage.on(0).create({stage.file}, "new", first_call));
+      stage.must(stage.on(1).remove(stage.file, "new"));
+    }
+    take_and_delete(max_past_requests);
+    stage.hold();
+    const Status status = stage.cluster.run(stage.on(0).create({stage.file}, "new", again));
+    require(stage.has("new") != was_taken && status.has_value() != was_taken, "P11",
+            "it took it twice, or never");
+    stage.end();
+  }
+}
+
+SCENARIO(a_repeated_resize_spares_a_later_shrink) {
+  constexpr uint64_t larger = 8 * page_bytes;
+  for (const bool is_held : {false, true}) {
+    for (uint64_t step = 0, struck = 1; struck; ++step) {
+      OnceStage stage(seed);
+      if (is_held) stage.hold();
+      SnapshotCall again = repetition;
+      again.count_before = stage.must(stage.on(0).count_shrinks(stage.file));
+      struck = stage.cut_off(0, step, stage.on(0).resize(stage.file, larger));
+      if (!is_held) stage.hold();
+      const bool was_made = stage.read().size() == larger;
+      if (was_made) stage.must(stage.holder->truncate(3 * page_bytes));
+      const Status status = stage.cluster.run(stage.on(2).resize(stage.file, larger, again));
+      require((stage.read().size() == larger) != was_made && status.has_value() != was_made, "P11",
+              "step {} grew it twice, or never", step);
+      stage.end();
+    }
+  }
+}
+
 SCENARIO(a_repeated_deletion_spares_a_later_snapshot_of_that_name) {
   for (const bool is_held : {false, true}) {
     for (uint64_t step = 0, struck = 1; struck; ++step) {

@@ -297,7 +297,6 @@ SCENARIO(a_second_replay_spares_what_a_restart_has_adopted) {
   site.finish();
 }
 
-// The tidier gives a file up at the second damage that it meets, and no mending calls it back.
 SCENARIO(a_routine_sweep_frees_what_a_late_mending_has_left) {
   Site site(seed);
   const Sector region = site.region_of(*site.ours);

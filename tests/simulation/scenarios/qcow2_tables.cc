@@ -201,7 +201,7 @@ SCENARIO(a_qcow2_table_under_a_snapshot_is_copied_once_and_then_compared) {
   story.end();
 }
 
-// A header that stays unreadable slows its guest only for a while.
+// However long that lasts. Once it can be read, data is no longer compared.
 SCENARIO(an_unreadable_qcow2_header_leaves_no_table_exposed) {
   Story story(small_cluster(seed, 2));
   story.referee.note_failing_commands();
@@ -221,7 +221,26 @@ SCENARIO(an_unreadable_qcow2_header_leaves_no_table_exposed) {
   };
   require(update_table() == 0, "P1", "the table could have been torn");
   story.cluster.run_for(1min);
-  require(update_table() == 1, "progress", "every write is still compared");
+  require(update_table() == 0, "P1", "the table could have been torn after a minute");
+  require(update_table() == 0, "P1", "the table could have been torn between two attempts");
+  story.refused_reads = 0;
+  story.cluster.run_for(1min);
+  story.require_data(data);
+  story.end();
+}
+
+SCENARIO(the_table_of_a_parallels_image_is_not_torn) {
+  Story story(small_cluster(seed, 2));
+  std::fill_n(story.bytes.begin(), sector_bytes, 0);
+  story.write(0, page_bytes);
+  story.require_data(refcount_table);
+  std::ranges::copy(std::string_view("WithouFreSpacExt"), story.bytes.begin());
+  story.bytes[33] = 0x80;  // so many entries end just within the third cluster
+  story.write(0, page_bytes);
+  story.require_table(refcount_table);
+  story.move_to(1);
+  story.require_table(refcount_table);
+  story.require_data(l2_table);
   story.end();
 }
 

@@ -256,6 +256,20 @@ SCENARIO(logins_that_are_swallowed_for_90_s_cost_only_time) {
   stage.require_quiet(0, 1s);
 }
 
+SCENARIO(logins_that_are_swallowed_for_nearly_the_stale_window_cost_only_time) {
+  const Duration outage = 106s + seed % 12 * 1s;
+  BusyCluster stage(seed, 2, 0s);
+  Life& host = stage.life(1);
+  stage.referee.note_impaired(host, 120s);
+  for (uint16_t portal : {1, 2}) host.hang_logins_at(portal);
+  stage.cluster.array().drop_connections({host.machine().name});
+  stage.cluster.run_for(outage);
+  for (uint16_t portal : {1, 2}) host.hang_logins_at(portal, false);
+  stage.cluster.run_for(120s - outage);
+  require(stage.writes_in(1s) > 0, "P8", "the host is still waiting for a login");
+  stage.require_quiet(0, 1s);
+}
+
 // As when an array's controllers are upgraded in turn.
 SCENARIO(a_port_that_swallowed_logins_is_used_as_soon_as_the_other_dies) {
   BusyCluster stage(seed, 2, 0s);

@@ -125,11 +125,11 @@ void Guest::note_woken(Disk& disk, Moment began, bool by_resume) {
   disk.file->note_woken(disk.access, began);
 }
 
-// Only its event shows how a life ended once its slot has been reused, and a slot has few of those.
-bool Guest::is_last_ending_overwritten() {
+// Only its event shows that a life unmounted once its slot has been reused, and a slot has few.
+bool Guest::is_farewell_overwritten() {
   const std::vector<Life*>& ours = life().machine().mounted;
   const auto present = std::ranges::find(ours, &life());
-  if (present == ours.begin()) return false;
+  if (present == ours.begin() || !(*std::prev(present))->fate.is_leaving) return false;
   const Incarnation last = (*std::prev(present))->volume().incarnation();
   const Geometry& geometry = referee_.cluster().geometry();
   SectorBytes bytes;
@@ -148,9 +148,11 @@ bool Guest::is_last_ending_overwritten() {
 
 void Guest::require_cause(const Refusal& refusal) {
   const Machine& machine = life().machine();
-  const bool may_be_lost = machine.has_damaged_memory || machine.mount.machine_id != machine_id_ ||
-                           referee_.may_commands_fail() || is_last_ending_overwritten();
   const Disk& disk = *std::ranges::find(disks_, refusal.file, &Disk::id);
+  const bool may_be_lost = machine.has_damaged_memory ||
+                           machine.slot_lost_until >= disk.since.time ||
+                           machine.mount.machine_id != machine_id_ ||
+                           referee_.may_commands_fail() || is_farewell_overwritten();
   auto is_foreign = [&](const Edit& edit) {
     return !is_ours(edit.author) && edit.when.ended > disk.since;
   };
@@ -158,8 +160,16 @@ void Guest::require_cause(const Refusal& refusal) {
     return disk.is_written() && !is_ours(request.life) && request.when.ended > disk.since;
   };
   const SimulatedCluster& cluster = referee_.cluster();
+  // A lease that was mended while its holder could answer has lost nothing. D65 is the rest.
+  Moment let_go;
+  for (const Life* each : lives_) {
+    const Fate& fate = each->fate;
+    if (fate.ended > disk.since)
+      let_go =
+          std::min({let_go, fate.deposed, fate.ended, fate.is_leaving ? disk.since : Moment{}});
+  }
   const bool is_wanted =
-      cluster.was_damaged(cluster.geometry().lease(disk.id.index), disk.since.time) ||
+      cluster.was_damaged(cluster.geometry().lease(disk.id.index), let_go.time) ||
       referee_.handoffs().has_rival(disk.id, machine.name, disk.since) ||
       std::ranges::any_of(referee_.file(disk.id).leases.readers_requests(), takes_it) ||
       std::ranges::any_of(referee_.file(disk.id).content.edits(), is_foreign);

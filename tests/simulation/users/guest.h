@@ -48,7 +48,7 @@ class Guest {
   Task<> require_errors(Disk& disk);
   void note_woken(Disk& disk, Moment began, bool by_resume);
   bool is_ours(const Fate* life) const;
-  bool is_last_ending_overwritten();
+  bool is_farewell_overwritten();
   void require_cause(const Refusal& refusal);
 
   Referee& referee_;

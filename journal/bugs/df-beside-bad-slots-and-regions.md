@@ -1,0 +1,19 @@
+# `df` was wrong beside destroyed slots and regions (W350)
+
+**Found by.** A reading of [an earlier fix](df-beside-destroyed-slots.md).
+
+**How it showed.** A host that mounted beside both said 3 MiB for 14.
+
+**Cause.** The regions stand in for the slots. If they could not be counted, the incomplete sum of the slots was given, and the mender wrote that sum into the new slots.
+
+**Fix.** `df` then shows a size of 0, and `status` and the metric give no figure. The host reports the region, and answers again once the slots agree with the regions. The mender counts as soon as it has mended a region.
+
+**What failed.** The first attempt began only at a count that failed. A joiner can mend the slots before it ever counts, and still said 3 MiB. So a host now looks at the regions whenever it sees a slot that is newly mended.
+
+The second made `statfs` fail. An independent test found that libvirt then stops the pool and refuses migrations.
+
+**What remains.** The same test found that a host which joins after the slots are mended and swept still gives the old sum, until the recount. That took 4 s beside the mender, and lasted until a repair after the mender's restart. To look at the regions at every mount after a mending was not tried.
+
+**Cost.** One more read of the table of regions by each host after slots are mended. A host that remembers the damaged slots gives no size either, although its sum may be right.
+
+**Test.** `df_is_right_or_unknown_beside_destroyed_slots_and_regions`, `test_df_and_status_give_no_figure_while_a_slot_and_a_region_are_both_bad`, `test_statfs_does_not_fail_while_the_used_space_is_unknown`. `test_df_is_right_or_unknown_on_a_host_that_mounts_between_the_mending_of_slots_and_regions` is expected to fail.

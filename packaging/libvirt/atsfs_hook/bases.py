@@ -1,0 +1,59 @@
+"""Refuses memory that is older than a backing file, on a volume where no ticket can speak for it.
+
+A guest is resumed with all its files of a volume or with none. So a good ticket for one vouches for
+the bases there. Beneath an overlay on other storage, the mark says instead who wrote each base last.
+"""
+
+from xml.etree.ElementTree import Element
+
+from .commands import ask_about_image, can_migrate
+from .domains import Mark, Process, path_of, written_images
+
+UNTOLD, LOST = "", "lost"
+
+
+def backing_files(domain: Element) -> list[str]:
+    return list(dict.fromkeys(filter(None, map(path_of, domain.iterfind("devices/disk//backingStore/source")))))
+
+
+def key_of(answer: dict) -> str:
+    return f"{answer['volume']}:{answer['inode']}"
+
+
+def as_seen_by(guest: dict, earlier: str | None) -> str:
+    """`guest` is from the daemon's list. One that has no lease knows only what it knew."""
+    if guest.get("written_in") is not None:
+        return str(guest["written_in"])
+    return earlier or (LOST if guest.get("is_stopped") else UNTOLD)
+
+
+def objection_to(path: str, answer: dict, mark: Mark) -> str:
+    volumes = {*mark.volumes.values(), *(key.partition(":")[0] for key in mark.bases)}
+    seen = mark.bases.get(key_of(answer))
+    if seen == UNTOLD or answer["volume"] not in volumes:  # then it is a copy
+        return ""
+    if seen is None:
+        return f"{path}: the domain's XML does not say that this is its guest's backing file. Try again"
+    present = ask_about_image(answer, "last_ticket")
+    if not present:
+        return f"{path}: the daemon cannot say who wrote it last. Try again"
+    if seen == LOST:
+        return f"{path}: its guest lost it in a takeover, and it may have changed since. Try 'atsfs resume' there"
+    return "" if seen == str(present.get("written_in", seen)) else f"{path}: it has changed since this guest had it"
+
+
+def objection_to_bases(domain: Element, mark: Mark, process: Process) -> str:
+    """libvirt names the bases that it has found by itself only once QEMU has started."""
+    if not (paths := backing_files(domain)):
+        return ""
+    vouched_for = {can_migrate(image)["volume"] for image in written_images(domain).values()}
+    for path in paths:
+        answer = can_migrate(path, "--from-any")
+        if answer["volume"] is None:
+            return f"{path}: {answer['problem']}"
+        if answer["volume"] in ("", *vouched_for) or process.among(answer["guests"] or []).get("needs_no_ticket"):
+            continue
+        if problem := objection_to(path, answer, mark):
+            return (f"{problem}. If you know that the guest's memory fits the image, first run "
+                    f"'atsfs handoff {path} --here --unchecked' here")
+    return ""

@@ -1,0 +1,25 @@
+// Keeps a command's queued writes from being let in by the next program that has NAME:observer.
+// That one must register before it can read any record, so the rule needs none:
+//
+// | The array keeps one key for     | What is never used at two of its ports                     |
+// |---------------------------------|------------------------------------------------------------|
+// | a nexus, or a name at a port    | Nothing need be                                            |
+// | a name and ISID at every portal | An observer's ISID, which follows from its name and port   |
+// | a name at every portal          | The name of a command that writes: NAME:observer:at-PORT   |
+//
+// So whoever registers where a dead command's writes could pass has just ended its session.
+#pragma once
+
+#include "device/logins.h"
+
+namespace atsfs {
+
+// Older versions had one ISID for all ports, and LIO admits no other while that has a key.
+Task<Result<bool>> may_go_by_port(EventLoop& loop, const OpenOptions& options,
+                                  const Identity& observer);
+
+// For a command that will write. It registers under `observer` for a moment, and writes nothing.
+Task<Result<bool>> needs_a_name_for_each_port(EventLoop& loop, OpenOptions options,
+                                              Identity observer);
+
+}  // namespace atsfs

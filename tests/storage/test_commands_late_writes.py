@@ -1,0 +1,191 @@
+"""The table of src/device/observers_names.h, and names that an older version has left unproved."""
+
+import subprocess
+
+import pytest
+from separate_machine import NAME, Machine
+from test_taking_a_name import Story
+from test_unrecorded_sessions import format_again, late_writes_once_an_older_spare_has_more_sessions
+
+from older_programs import built_from
+from processes import program, wait_until
+
+ARRAYS = ["nexus", "name", "port", "initiator"]
+
+
+@pytest.fixture
+def make_story(cast, tmp_path_factory):
+    return lambda array, **options: Story(cast, tmp_path_factory.mktemp("site"), array, **options)
+
+
+def kill_a_format(story, older=None):
+    """Its writes stay on their way to the first portal."""
+    story.san.fault("stall", op="write", portal=1)
+    with subprocess.Popen([story.owner(older=older).program, "format", story.urls[0], "--force", "--skip-qualify",
+                           "--initiator-name", NAME.format("kvm1")]) as command:
+        try:
+            story.san.wait_until_held(3)  # more than the notices that may each absorb one
+        finally:
+            command.kill()
+
+
+def late_writes_of_a_killed_format(story, older=None):
+    kill_a_format(story, older)
+    format_again(story)
+    spare = story.spare()
+    story.san.fault("stall", host="kvm1", op="read", sectors="128+1")
+    spare.start(wait=False)
+    wait_until(lambda: any(each["op"] == "read" for each in story.san.held()), "its observer to have a key")
+    return story.late_writes()
+
+
+@pytest.mark.parametrize("array", ARRAYS)
+def test_no_write_lands_that_a_command_left(make_story, array):
+    assert late_writes_of_a_killed_format(make_story(array)) == []
+
+
+def test_a_format_that_was_cut_off_makes_nobody_vouch(make_story):
+    story = make_story("initiator")
+    kill_a_format(story)
+    format_again(story)
+    assert story.spare().mounts()
+    assert story.late_writes() == []
+
+
+def test_nor_does_it_forget_a_host_of_the_volume_that_it_erased(make_story):
+    story = make_story("initiator")
+    story.fence(story.owner())
+    wipe = story.san.fault("stall", op="write", sectors="128+1")
+    with subprocess.Popen([program("atsfs"), "format", story.urls[1], "--force", "--skip-qualify"]) as command:
+        try:
+            wait_until(lambda: any(each["sector"] == 128 for each in story.san.held()), "its new slots")
+        finally:
+            command.kill()
+    story.san.clear(wipe)
+    format_again(story)
+    assert not story.spare().mounts()
+    assert story.late_writes() == []
+
+
+@pytest.mark.parametrize("array", ARRAYS)
+def test_only_an_array_with_one_key_for_a_name_must_admit_another(make_story, array):
+    story, name = make_story(array), NAME.format("kvm1")
+    story.san.options += [f"--admit={name}", f"--admit={name}:observer"]
+    story.san.restart()
+    command = [story.owner().program, "format", story.urls[0], "--force", "--skip-qualify", "--initiator-name", name]
+    done = subprocess.run(command, stderr=subprocess.PIPE, text=True, check=False)
+    assert (done.returncode != 0) == (array == "initiator"), done.stderr
+    if array == "initiator":
+        story.san.options.append("--admit=" + done.stderr.split("let it admit ")[1].strip())
+        story.san.restart()
+        subprocess.run(command, check=True)
+
+
+@pytest.mark.parametrize("array", ARRAYS)
+def test_no_write_lands_after_an_older_versions_format(make_story, array):
+    story = make_story(array, older=built_from("3b9bbe59"))
+    story.fence(story.owner(older=story.older))
+    subprocess.run([program("atsfs", story.older), "format", story.urls[1], "--force", "--skip-qualify"], check=True)
+    spare = story.spare()
+    assert spare.mounts() == (array != "initiator")
+    assert story.late_writes() == []
+    if array == "initiator":
+        assert spare.mounts_once_vouched_for()
+        spare.stop()
+        assert spare.mounts()
+
+
+def test_no_write_lands_once_an_older_spare_restarts_with_more_sessions(make_story):
+    story = make_story("initiator", older=built_from("3b9bbe59"))
+    assert late_writes_once_an_older_spare_has_more_sessions(story, Machine.kill) == []
+
+
+@pytest.mark.parametrize("array", ARRAYS)
+def test_a_name_that_an_older_version_took_gets_more_sessions_once_it_is_safe(make_story, array):
+    story = make_story(array, older=built_from("3b9bbe59"))
+    host = story.owner(story.urls[1:], older=story.older)
+    host.options += ["--sessions", "1"]
+    assert host.mounts()
+    host.kill()
+    host.program.write_text(host.program.read_text().replace(program("atsfs", story.older), program("atsfs")))
+    host.options[-1] = "2"
+    if array == "initiator":
+        for restarts in (1, 2):
+            assert host.mounts()
+            wait_until(lambda count=restarts: host.log_text().count("could let old writes in; see") == count,
+                       "the refusal of the second session")
+            host.kill()
+        host.options.append("--no-old-writes")
+    assert host.mounts()
+    wait_until(lambda: any(each["initiator"].endswith("kvm1:path2") for each in story.san.status()["registrations"]),
+               "the second session's key")
+
+
+def test_a_restart_that_is_killed_before_it_registers_proves_nothing(make_story):
+    story = make_story("initiator", older=built_from("3b9bbe59"))
+    host = story.owner(story.urls[1:], older=story.older)
+    host.options += ["--sessions", "1"]
+    assert host.mounts()
+    host.kill()
+    host.program.write_text(host.program.read_text().replace(program("atsfs", story.older), program("atsfs")))
+    (note,) = (host.directory / "boot").glob("*.owner")
+    older_note = note.read_text()
+    story.san.fault("slow", op="reserve_out", delay="3s")
+    host.start(wait=False)
+    wait_until(lambda: note.read_text() not in ("", older_note), "the note of its next key", 120)
+    host.kill()
+    story.san.restart()  # which ends its REGISTER
+    assert host.mounts()
+    assert host.log_text().count("uses no further NAME:pathN") == 2
+
+
+def test_one_word_is_enough_for_a_mount_that_waits_for_the_upgrade(make_story):
+    story = make_story("name", slots=2, older=built_from("c9a541fd"))
+    story.fence_with_writes_on_their_way()
+    other = story.machine("kvm3", "kvm3")
+    assert not other.mounts_once_vouched_for()
+    subprocess.run([program("atsfs"), "upgrade", story.urls[0]], check=True)
+    assert other.mounts()
+
+
+def test_a_machine_that_comes_back_gives_a_silent_twin_its_grace(make_story):
+    def reads():
+        return story.san.counters()["kvm1"]["read"]["commands"]
+
+    story = make_story("name")
+    subprocess.run([program("atsfs"), "format", story.urls[0], "--force", "--skip-qualify", "--grace", "300s",
+                    "--stale-window", "600s"], check=True)
+    first, twin = story.owner(), story.owner()
+    assert first.mounts()
+    first.stop()
+    assert twin.mounts()
+    twin.pause()
+    before = reads()
+    first.start(wait=False)
+    wait_until(lambda: reads() > before + 70, "a watch of more than 3 s", 120)
+    twin.resume()
+    wait_until(lambda: not first.is_running(), "its refusal", 120)
+    (twin.seen_at / "file").write_text("served")
+    assert "fenced" not in twin.log_text()
+
+
+def test_a_command_asks_the_array_only_under_a_name_that_has_its_key(make_story):
+    """The second path's registration is late, and that path answers first."""
+    story = make_story("initiator")
+    san = story.san
+    slow = san.fault("slow", portal=1, delay="100ms")
+    late = san.fault("stall", op="reserve_out", portal=2, count=1)
+    san.fault("stall", host="kvm1", op="write")
+    with subprocess.Popen([story.owner().program, "format", ",".join(story.urls), "--force", "--skip-qualify",
+                           "--initiator-name", NAME.format("kvm1")]) as command:
+        try:
+            wait_until(lambda: sum(each["op"] == "write" for each in san.held()) >= 3, "its writes", 120)
+        finally:
+            command.kill()
+    san.clear(slow)
+    san.clear(late)
+    format_again(story)
+    san.fault("stall", host="kvm1", op="read", sectors="128+1")
+    story.spare().start(wait=False)
+    wait_until(lambda: any(each["op"] == "read" for each in san.held()), "its observer to have a key", 120)
+    assert story.late_writes() == []
