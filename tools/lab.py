@@ -28,12 +28,12 @@ def scratch_parent():
 
 class Lab:
     """Hosts are h0, h1 and so on. `san_options` are arguments of San. `before_mount(lab)` runs on
-    the freshly formatted volume."""
+    the freshly formatted volume. An `archive` of an array's directory stands in for the format."""
 
     def __init__(
         self, directory, hosts=2, size="1T", stale_window=None, region_size=None, latency=None,
         cache="volatile", format_options=(), mount_options=(), san_options=None,
-        bin_directory=None, before_mount=None, grace=None, sessions=None,
+        bin_directory=None, before_mount=None, grace=None, sessions=None, archive=None,
     ):
         self.directory = Path(directory).resolve()
         self.hosts = []
@@ -54,6 +54,7 @@ class Lab:
         if sessions:
             self._mount_options += ["--sessions", sessions]
         self._before_mount = before_mount
+        self._archive = archive
 
     def __enter__(self):
         return self.start()
@@ -64,9 +65,13 @@ class Lab:
     def start(self):
         self.directory.mkdir(parents=True, exist_ok=True)
         try:
+            if self._archive:
+                self.san.directory.mkdir()
+                subprocess.run(["tar", "-xf", self._archive, "-C", self.san.directory], check=True)
             self.san.start()
             self.url = ",".join(self.san.urls)
-            self.atsfs("format", self.url, *self._format_options)
+            if not self._archive:
+                self.atsfs("format", self.url, *self._format_options)
             if self._before_mount:
                 self._before_mount(self)
             for _ in range(self._host_count):

@@ -5,8 +5,7 @@ import subprocess
 
 from processes import ROOT
 
-LAST_RELEASE = "c9a541fd"  # the last without snapshots and tickets
-RELEASE_WITH_SNAPSHOTS = "3b9bbe59"
+LAST_RELEASE = "ed8c2640"
 
 
 def built_from(revision, programs=("atsfs",)):

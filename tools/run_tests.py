@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Sequence
 
-from older_programs import LAST_RELEASE, RELEASE_WITH_SNAPSHOTS, built_from
+from older_programs import LAST_RELEASE, built_from
 from processes import ROOT
 from runner.builds import build_for, needs_a_slow_build
 from runner.catalogue import LINT, PYTEST, Test, pytest_tests, unit_tests
@@ -36,7 +36,6 @@ def test(arguments: list[str]) -> int:
         build_for(arguments)
         return subprocess.run([*PYTEST, *arguments], cwd=ROOT).returncode
     built_from(LAST_RELEASE)  # for the tests of upgrades, which must not compile beside running daemons
-    built_from(RELEASE_WITH_SNAPSHOTS)
     units = [test for build in ("build", "build-asan", "build-tsan") for test in unit_tests(build)]
     return run("test", [LINT, *units, *pytest_tests()])
 

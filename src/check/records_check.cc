@@ -93,7 +93,6 @@ Task<Status> check_unused_roots(const Reader& reader, const Catalog& catalog, Fi
 
 // Each record there has a second copy in another page.
 Task<Status> check_former_hosts(const Reader& reader, Findings& findings) {
-  if (!reader.superblock().features.has(Feature::initiator_names)) co_return ok();
   const Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
     const uint64_t page = round_down(address.value, page_sectors);
     if (!is_garbled_slot(bytes)) return;

@@ -98,12 +98,13 @@ Task<Status> HostSession::require_same_volume() {
   co_return fence("the volume's superblock is gone; the LUN has been formatted or overwritten");
 }
 
-std::unexpected<Error> HostSession::fence(std::string reason) {
+std::unexpected<Error> HostSession::fence(Error reason) {
+  ATSFS_ASSERT(reason.code == Code::fenced);
   if (!fenced_) {
-    spdlog::debug("incarnation {}.{} ends: {}", self_.slot, self_.number, reason);
-    fenced_ = Error{Code::fenced, reason};
+    spdlog::debug("incarnation {}.{} ends: {}", self_.slot, self_.number, reason.message);
+    fenced_ = reason;
     may_answer_until_ = Instant::min();
-    device_.abandon(std::move(reason));
+    device_.abandon(std::move(reason.message));
     for (Signal* signal : waits_) signal->notify_all();
   }
   return fail(*fenced_);

@@ -65,7 +65,10 @@ class HostSession {
 
   bool is_fenced() const { return fenced_.has_value(); }
   Status alive() const { return fenced_ ? Status(fail(*fenced_)) : ok(); }
-  std::unexpected<Error> fence(std::string reason);
+  std::unexpected<Error> fence(Error reason);  // a Code::fenced
+  std::unexpected<Error> fence(std::string reason) {
+    return fence(Error{Code::fenced, std::move(reason)});
+  }
 
   void note_heartbeat(Instant sent);
   bool is_confirmed() const { return !fenced_ && runtime_.now() <= confirmed_until_; }
@@ -131,7 +134,7 @@ class HostSession {
   // Passes on the outcome of a Device call, fencing the session if the device is.
   template <typename T>
   Result<T> watch(Result<T> outcome) {
-    if (failed_with(outcome, Code::fenced)) return fence(outcome.error().message);
+    if (failed_with(outcome, Code::fenced)) return fence(outcome.error());
     if (fenced_) return fail(*fenced_);
     return outcome;
   }
@@ -161,7 +164,7 @@ class HostSession {
   Device& device_;
   VolumeDescription volume_;
   const Fencing& fencing_;
-  Features known_features_, features_;
+  Features known_features_, features_ = Features::of_the_format();
   DamageWatch* damage_watch_ = nullptr;
   Incarnation self_;
   std::optional<Error> fenced_;

@@ -80,7 +80,7 @@ Task<Status> note_settings(HostSession& session) {
               co_await session.read_table(superblock_address, 1, Lane::metadata));
     CO_ASSIGN(auto original, decode<Superblock>(first, geometry, superblock_address));
     if (judge_settings_note(old, first, geometry).later) co_return has_gone_back();
-    if (original.record.features.has(Feature::settings_note)) {
+    if (original.record.features.has_the_format()) {  // or an older release must still read it
       CO_ASSIGN(original.record.version_of_copy, co_await read_version_of_copy(session));
     }
     SectorBytes expected, desired;

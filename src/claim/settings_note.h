@@ -3,7 +3,7 @@
 //
 // - It is written after sector 0, and has the version which that had then. So only a superblock
 //   that has gone back is behind it.
-// - With Feature::settings_note it also has the version of the copy, which is dated likewise.
+// - It also has the version of the copy, which is dated likewise.
 // - A volume may have none, and one that cannot be read counts as none.
 #pragma once
 

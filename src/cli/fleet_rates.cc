@@ -22,10 +22,6 @@ Json traffic_json(const std::string& host, const Rates& traffic) {
 }  // namespace
 
 Task<Result<Json>> FleetRates::read(size_t most_images) {
-  if (!reader_.superblock().features.has(Feature::status_pages)) {
-    co_return fail(Code::unsupported,
-                   "hosts do not publish their rates on this volume yet; run 'atsfs upgrade'");
-  }
   CO_ASSIGN(check::HostSurvey survey, co_await check::survey_hosts(reader_));
   std::ranges::sort(survey.hosts, std::greater(), [](const check::HostView& host) {
     return std::pair(host.page.waiting_images, host.page.traffic.weight());

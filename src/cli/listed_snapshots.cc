@@ -85,11 +85,4 @@ Result<bool> has_image_changed_since(const ListedSnapshot& snapshot) {
   return field<bool>(answer, "has_changed");
 }
 
-Status require_snapshots(const std::string& path) {
-  ASSIGN(const Json answer, call_through_restarts(path, {{"command", "snapshot-feature"}}));
-  ASSIGN(const bool is_on, field<bool>(answer, "is_on"));
-  return is_on ? ok()
-               : fail(Code::unsupported, "this volume has no snapshots; run 'atsfs upgrade'");
-}
-
 }  // namespace atsfs::cli

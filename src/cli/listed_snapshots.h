@@ -34,7 +34,4 @@ Result<std::vector<ChangedExtent>> list_changes(const ListedSnapshot& snapshot,
                                                 const std::optional<ListedSnapshot>& base);
 Result<bool> has_image_changed_since(const ListedSnapshot& snapshot);
 
-// `path` is anywhere on a volume.
-Status require_snapshots(const std::string& path);
-
 }  // namespace atsfs::cli

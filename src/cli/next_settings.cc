@@ -74,7 +74,7 @@ Status check_login_is_still_allowed(OpenOptions login) {
   login.role = KeyKind::host;
   ASSIGN(login, with_portals(login));
   const Status tried = loop.run(ask_any_path(loop, login, ask_nothing, login_limit));
-  const bool is_denied = !tried && tried.error().message.contains(iscsi::target_denies_it);
+  const bool is_denied = failed_with(tried, Cause::login_denied);
   return is_denied || failed_with(tried, Code::invalid) ? tried : ok();
 }
 

@@ -157,17 +157,15 @@ Result<int> observe(const Target& target, const ObserverWork& work) {
   return result;
 }
 
-Result<int> as_member(const std::string& url, const MemberWork& work, bool upgrades) {
+Result<int> as_member(const std::string& url, const MemberWork& work, MountOptions options) {
   EventLoop loop;
   uint64_t identity = loop.random() | 1;
   std::string name = fmt::format("{}{:06x}", commands_name_prefix, identity >> 40);
+  options.host_name = name;
+  options.machine_id = identity;
+  options.version = version_and_commit();
   // It logs in as an observer, so as not to disturb the paths of a daemon on this machine.
-  Rejoiner rejoiner(loop, options_for(url),
-                    {.host_name = name,
-                     .machine_id = identity,
-                     .upgrades = upgrades,
-                     .version = version_and_commit()},
-                    KeyKind::observer);
+  Rejoiner rejoiner(loop, options_for(url), std::move(options), KeyKind::observer);
   return loop.run(join_and_run(rejoiner, work));
 }
 

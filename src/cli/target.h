@@ -48,6 +48,6 @@ Result<int> with_device(const std::string& url, const ObserverWork& work);
 
 // Runs `work` as a host of its own that joins for just that long.
 using MemberWork = std::function<Task<Result<int>>(Volume&)>;
-Result<int> as_member(const std::string& url, const MemberWork& work, bool upgrades = false);
+Result<int> as_member(const std::string& url, const MemberWork& work, MountOptions options = {});
 
 }  // namespace atsfs::cli

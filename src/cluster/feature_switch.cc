@@ -8,15 +8,10 @@ namespace {
 
 constexpr int max_proposals = 16;
 
-// From a fresh read of the whole table, where the registry's copy may be old or partial.
 Task<Status> require_of_every_host(HostSession& session, Features wanted) {
-  const Geometry& geometry = session.geometry();
-  CO_ASSIGN(const Bytes table, co_await session.read_table(geometry.slot_table,
-                                                           geometry.slot_count(), Lane::metadata));
+  CO_ASSIGN(const std::vector<Stamped<SlotRecord>> slots, co_await read_every_slot(session));
   std::vector<std::string> older;
-  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
-    CO_ASSIGN(const auto slot,
-              decode<SlotRecord>(sector_at(table, index.value), geometry, geometry.slot(index)));
+  for (const auto& slot : slots) {
     if (slot.record.is_reusable() || !(wanted - slot.record.known_features)) continue;
     older.push_back(fmt::format("{} (atsfs {})", slot.record.name, slot.record.version));
   }
@@ -40,15 +35,15 @@ Task<Status> take_back(Claim<Superblock>& superblock, Claim<Superblock>& copy, F
 
 // False if somebody else has written to the superblock meanwhile.
 Task<Result<bool>> propose_and_commit(HostSession& session, Claim<Superblock>& superblock,
-                                      Features wanted) {
+                                      Features wanted, const HostCheck& check_hosts) {
   ATSFS_ASSERT(wanted && !(wanted & superblock->features));
-  CO_TRY(co_await require_of_every_host(session, wanted));  // so that a refusal writes nothing
+  CO_TRY(co_await check_hosts(wanted));  // so that a refusal writes nothing
   Superblock next = superblock.record();
   next.proposed = wanted;
   CO_ASSIGN(const bool is_proposed, co_await superblock.try_write(next));
   if (!is_proposed) co_return false;
   if (guard("switcher_looks_after_proposing")) {
-    CO_TRY(co_await require_of_every_host(session, wanted));
+    CO_TRY(co_await check_hosts(wanted));
   }
 
   // The copy first: a repair from it must never switch off what is in use. It is written even if
@@ -191,8 +186,20 @@ Task<Status> confirm_features(HostSession& session) {
   co_return ok();
 }
 
-Task<Result<Features>> switch_on(HostSession& session, Registry& registry, Heartbeat& heartbeat,
-                                 Features wanted) {
+Task<Result<std::vector<Stamped<SlotRecord>>>> read_every_slot(HostSession& session) {
+  const Geometry& geometry = session.geometry();
+  CO_ASSIGN(const Bytes table, co_await session.read_table(geometry.slot_table,
+                                                           geometry.slot_count(), Lane::metadata));
+  std::vector<Stamped<SlotRecord>> slots;
+  for (SlotIndex index; index.value < geometry.slot_count(); ++index) {
+    CO_ASSIGN(auto slot,
+              decode<SlotRecord>(sector_at(table, index.value), geometry, geometry.slot(index)));
+    slots.push_back(std::move(slot));
+  }
+  co_return slots;
+}
+
+Task<Result<Features>> switch_on_if(HostSession& session, Features wanted, HostCheck check_hosts) {
   Claim<Superblock> superblock(session, superblock_address);
   CO_TRY(co_await superblock.load());
   const Features were_off = wanted - superblock->features;
@@ -200,11 +207,19 @@ Task<Result<Features>> switch_on(HostSession& session, Registry& registry, Heart
   for (int attempt = 0; wanted - superblock->features; ++attempt) {
     if (attempt == max_proposals) co_return keeps_changing();
     CO_ASSIGN(const bool is_on,
-              co_await propose_and_commit(session, superblock, wanted - superblock->features));
+              co_await propose_and_commit(session, superblock, wanted - superblock->features,
+                                          check_hosts));
     if (is_on) break;
     CO_TRY(co_await backoff.pause());
     CO_TRY(co_await superblock.load());
   }
+  co_return were_off;
+}
+
+Task<Result<Features>> switch_on(HostSession& session, Registry& registry, Heartbeat& heartbeat,
+                                 Features wanted) {
+  const HostCheck check_hosts = std::bind_front(require_of_every_host, std::ref(session));
+  CO_ASSIGN(const Features were_off, co_await switch_on_if(session, wanted, check_hosts));
   CO_TRY(co_await session.reread_superblock());
   CO_TRY(co_await registry.refresh());
   CO_TRY(co_await wait_until_all_have_heard(session, registry, heartbeat, wanted));

@@ -19,6 +19,14 @@ namespace atsfs {
 // or if a repair has begun.
 Task<Status> confirm_features(HostSession& session);
 
+// From a fresh read of the whole table, where the registry's copy may be old or partial.
+Task<Result<std::vector<Stamped<SlotRecord>>>> read_every_slot(HostSession& session);
+
+// Returns those that were off. `check_hosts` is asked about them before and after the proposal. The
+// caller needs no slot.
+using HostCheck = std::function<Task<Status>(Features)>;
+Task<Result<Features>> switch_on_if(HostSession& session, Features wanted, HostCheck check_hosts);
+
 // Returns those that were off, once every live host has heard. Code::busy, with nothing switched
 // on, if some host that is mounted or not yet recovered lacks one of `wanted`.
 Task<Result<Features>> switch_on(HostSession& session, Registry& registry, Heartbeat& heartbeat,

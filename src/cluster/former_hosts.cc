@@ -12,11 +12,6 @@
 namespace atsfs {
 namespace {
 
-// The session hears of features only once it has joined.
-bool has_the_table(HostSession& session) {
-  return (session.superblock().features | session.features()).has(Feature::initiator_names);
-}
-
 constexpr size_t copies = 2;
 static_assert(former_host_table.value % page_sectors == 0 && former_hosts % page_sectors == 0);
 using Pages = std::bitset<former_hosts / page_sectors>;
@@ -79,7 +74,7 @@ Task<Result<bool>> store(HostSession& session, const Bytes& table, SlotRecord re
     if (room == Room::if_spare && (!is_spare(slot_in(there)) || is_garbled_slot(there))) continue;
     if ((room == Room::if_settled || room == Room::if_returned) && !gives_way(slot_in(there)))
       continue;
-    // Older versions cannot replace what an earlier volume has left, so half is kept for them.
+    // ed8c2640 cannot replace what an earlier volume has left, so half is kept for it.
     if (record.state == SlotState::left && index % 2 == 0) continue;
     if (slot_in(there).state == SlotState::left &&
         !is_record_of(there, session.geometry(), former_host_table + index)) {
@@ -125,7 +120,7 @@ Task<Status> remember(HostSession& session, SlotRecord record, Incarnation next,
 // Its guests can then be resumed although its event is lost. Nothing waits for a failure here.
 Task<> remember_unmount(HostSession& session, SlotRecord record) {
   // An older version's record would vouch for sessions that it does not name.
-  if (!records_its_name(record) || !record.known_features.has(Feature::dated_rights)) co_return;
+  if (!records_its_name(record) || is_of_an_older_release(record)) co_return;
   if (!session.damage_watch() || record.key == 0 || record.name.starts_with(commands_name_prefix) ||
       !guard("unmount_is_remembered"))
     co_return;
@@ -175,20 +170,6 @@ Task<Status> mend(HostSession& session, Bytes& table) {
 
 }  // namespace
 
-// A host that has come back has ended its own sessions.
-bool awaits_the_table(HostSession& session, std::span<const Peer> peers, const SlotRecord& slot,
-                      const HostIdentity& joiner) {
-  if (has_the_table(session) || !may_have_left_a_name(slot) ||
-      !session.fencing().keeps_a_reservation() || slot.name.starts_with(commands_name_prefix))
-    return false;
-  auto is_its_next_life = [&](const Peer& peer) {
-    return peer.is_live() && peer.record.name == slot.name;
-  };
-  const bool has_come_back = slot.reason == TakeoverReason::restarted || slot.name == joiner.name ||
-                             std::ranges::any_of(peers, is_its_next_life);
-  return !has_come_back;
-}
-
 // A joiner has ended the sessions of its own name, and of its own machine.
 Task<Status> remember_former_host(HostSession& session, std::vector<Peer> peers, SlotIndex index,
                                   uint64_t machine_id) {
@@ -202,7 +183,6 @@ Task<Status> remember_former_host(HostSession& session, std::vector<Peer> peers,
                           slot.reason != TakeoverReason::restarted &&
                           index.value < session.geometry().host_slots;
   const bool is_needed = may_have_left_a_name(slot) ? !is_its_own : may_resume;
-  if (!has_the_table(session)) co_return ok();
   if (slot.state == SlotState::left && index.value < session.geometry().host_slots)
     co_await remember_unmount(session, slot);
   if (!is_needed) co_return session.alive();
@@ -214,8 +194,6 @@ Task<Status> remember_loose_sessions(HostSession& session, SlotRecord own) {
   const Initiator initiator = session.device().initiator();
   if (initiator.loose_sessions == 0) co_return ok();
   own.state = SlotState::recovered;
-  // Also before the upgrade, since a joiner believes every unmount. Older versions never look here.
-  own.features_in_use = own.features_in_use | Features::of(Feature::initiator_names);
   own.initiator = initiator.name;
   own.ports = initiator.ports;
   co_return co_await remember(session, own, {session.self().slot, own.number + 1});
@@ -241,7 +219,6 @@ Task<bool> is_known_to_have_left(HostSession& session, uint64_t key, WallTime fa
 }
 
 Task<Status> mend_former_hosts(HostSession& session) {
-  if (!has_the_table(session)) co_return ok();
   CO_ASSIGN(Bytes table, co_await read_the_table(session));
   if (pages_where(table, is_garbled_slot).none()) co_return ok();
   // The array may only have stumbled, and zeros over two sound pages would lose records.
@@ -257,7 +234,7 @@ Task<std::vector<Sector>> find_former_owners(HostSession& session) {
   const uint64_t name = session.device().initiator().name;
   if (name == 0) co_return found;
   Result<Bytes> table = co_await read_the_table(session);
-  if (table && has_the_table(session) && session.damage_watch()) {
+  if (table && session.damage_watch()) {
     if (const Status mended = co_await mend(session, *table); !mended)
       spdlog::warn("cannot mend the table of former hosts: {}", mended.error().message);
   }

@@ -10,9 +10,6 @@ namespace atsfs {
 // second, and a stall does not use up heartbeats.
 inline constexpr uint64_t beats_to_lock_anew = 30;
 
-// Whether the slot must stay as it is, since the table that would take its copy is not in use yet.
-bool awaits_the_table(HostSession& session, std::span<const Peer> peers, const SlotRecord& slot,
-                      const HostIdentity& joiner);
 // Before a joiner on that machine takes the slot.
 Task<Status> remember_former_host(HostSession& session, std::vector<Peer> peers, SlotIndex index,
                                   uint64_t machine_id);

@@ -33,8 +33,8 @@ Task<Status> outwait_damaged_slots(HostSession& session, Registry& registry) {
 }
 
 bool has_slots_to_mend(HostSession& session, const Registry& registry) {
-  return session.damage_watch() && session.has(Feature::mending) &&
-         session.fencing().keeps_a_reservation() && guard("joiner_outwaits_damaged_slots") &&
+  return session.damage_watch() && session.fencing().keeps_a_reservation() &&
+         guard("joiner_outwaits_damaged_slots") &&
          !std::ranges::all_of(registry.peers(), &Peer::intact);
 }
 
@@ -265,7 +265,7 @@ Task<Status> Membership::wait_for_host_slot() {
     bool all_beating = true;
     Incarnation silent;  // one slot is enough
     for (const Peer& peer : std::span(registry_.peers()).first(session_.geometry().host_slots)) {
-      if (!peer.intact || awaits_an_upgrade(peer)) continue;
+      if (!peer.intact) continue;
       if (peer.record.is_reusable()) co_return ok();
       all_beating &= peer.is_live() && peer.changed_in != at_first[peer.slot.value].changed_in;
       if (registry_.is_past_its_grace(peer)) silent = peer.incarnation();
@@ -274,20 +274,7 @@ Task<Status> Membership::wait_for_host_slot() {
     if (guard("joiner_needs_a_slot")) registry_.need(silent);
     CO_TRY(co_await heartbeat_.next_tick());
   }
-  if (!identity_.upgrades || !slot_that_awaits_an_upgrade()) co_return fail(registry_full());
-  CO_TRY(co_await switch_on(session_, registry_, heartbeat_, session_.known_features()));
-  co_return ok();
-}
-
-bool Membership::awaits_an_upgrade(const Peer& peer) const {
-  return awaits_the_table(session_, registry_.peers(), peer.record, identity_);
-}
-
-const Peer* Membership::slot_that_awaits_an_upgrade() const {
-  for (const Peer& peer : std::span(registry_.peers()).first(session_.geometry().host_slots)) {
-    if (peer.intact && awaits_an_upgrade(peer)) return &peer;
-  }
-  return nullptr;
+  co_return fail(registry_full());
 }
 
 // A rescue slot has no journal, so a host with no slot at all may take it over.
@@ -378,12 +365,6 @@ Task<std::optional<EventRecord>> Membership::ending_of(Incarnation victim) {
 }
 
 Error Membership::registry_full() const {
-  if (const Peer* peer = slot_that_awaits_an_upgrade()) {
-    return {Code::no_space,
-            fmt::format("no host slot is free, and that of {}, which was taken over, cannot be "
-                        "reused before 'atsfs upgrade'; run that, or unmount a host",
-                        peer->record.name)};
-  }
   return {Code::no_space, fmt::format("all {} host slots are in use; unmount or evict a host first",
                                       session_.geometry().host_slots)};
 }

@@ -37,8 +37,6 @@ class Membership {
   Task<Status> wait_for_host_slot();
   Task<Status> free_a_rescue_slot();
   Task<std::optional<EventRecord>> ending_of(Incarnation victim);
-  bool awaits_an_upgrade(const Peer& peer) const;
-  const Peer* slot_that_awaits_an_upgrade() const;
   Error registry_full() const;
 
   HostSession& session_;

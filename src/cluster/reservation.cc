@@ -18,7 +18,7 @@ bool is_named(const Registry& registry, Key key) {
 
 // A host that is restarting has two slots, and one set of keys.
 KeyCensus take_census(const HostSession& session, const Registry& registry) {
-  KeyCensus census{.shares_the_limit = session.has(Feature::large_fleets)};
+  KeyCensus census;
   std::set<std::string_view> names;
   for (const Peer& peer : registry.peers()) {
     if (peer.slot == session.self().slot && !registry.is_janitor()) census.rank = names.size();

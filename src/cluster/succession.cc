@@ -34,8 +34,8 @@ Task<Ending> find_ending(HostSession& session, EventRecord known) {
     co_return said_farewell ? Ending::not_on_this_lun : Ending::unknown;
   if (event->is_farewell())
     co_return event->time == known.time ? Ending::farewell : Ending::not_on_this_lun;
-  // Without Feature::stale_guests.
-  if (event->victim_key == 0) co_return said_farewell ? Ending::unknown : Ending::takeover;
+  if (event->victim_key == 0)  // its slot was lost
+    co_return said_farewell ? Ending::unknown : Ending::takeover;
   const bool is_ours =
       event->victim_key == known.victim_key && event->victim_beats >= known.victim_beats;
   co_return is_ours ? Ending::takeover : Ending::not_on_this_lun;

@@ -104,7 +104,7 @@ Suspension suspension_after_a_beat(HostSession& session, const Registry& registr
     return guard("heartbeat_ends_a_suspension") ? Suspension::over : last;
   const bool is_allowed =
       last == Suspension::allowed ||
-      (session.has(Feature::large_fleets) && session.fencing().keeps_a_reservation() &&
+      (session.fencing().keeps_a_reservation() &&
        std::ranges::count_if(registry.peers(), &Peer::is_live) >= least_fleet &&
        session.device().outlive_the_keys(witnesses_of(session.geometry(), session.self())));
   return is_allowed ? Suspension::allowed : Suspension::refused;

@@ -63,10 +63,6 @@ Task<Result<Json>> has_image_changed(ImageContext& context, FileId file, const J
   co_return Json{{"has_changed", has_changed}};
 }
 
-Task<Result<Json>> has_snapshots(Host* host, Json) {
-  co_return Json{{"is_on", host->volume()->features().has(Feature::snapshots)}};
-}
-
 Task<Result<Json>> receive(Host* host, Json request) {
   CO_ASSIGN(const uint64_t image, field<uint64_t>(request, "inode"));
   CO_ASSIGN(const uint64_t spool, field<uint64_t>(request, "spool"));
@@ -96,7 +92,6 @@ Task<Result<Json>> serve(Host* host, Look look, Json request) {
 
 void add_backup_commands(Host& host) {
   host.add_command("receive", std::bind_front(receive, &host));
-  host.add_command("snapshot-feature", std::bind_front(has_snapshots, &host));
   host.add_command("snapshot-list", std::bind_front(serve, &host, list));
   host.add_command("snapshot-changes", std::bind_front(serve, &host, changes));
   host.add_command("snapshot-compare", std::bind_front(serve, &host, has_image_changed));

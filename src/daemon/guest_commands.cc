@@ -139,10 +139,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
     guests.push_back(std::move(guest));
   }
-  co_return Json{{"guests", guests},
-                 {"path", path},
-                 {"vouched_for", daemon->vouchers().has(file)},
-                 {"feature_is_on", daemon->volume()->features().has(Feature::tickets)}};
+  co_return Json{{"guests", guests}, {"path", path}, {"vouched_for", daemon->vouchers().has(file)}};
 }
 
 // `source` is the guest's host, or empty for any other. Only there can its guest be asked about,

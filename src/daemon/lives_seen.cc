@@ -47,8 +47,7 @@ void LifeWatch::start(const Volume& volume, uint64_t name) {
 Task<> LifeWatch::watch(const Volume& volume, std::string path) {
   LivesSeen last;
   while (!volume.is_fenced()) {
-    LivesSeen seen{.saw_the_feature = volume.features().has(Feature::initiator_names),
-                   .saw_older_versions_go = volume.features().has(Feature::dated_rights)};
+    LivesSeen seen{.saw_names_recorded = true, .saw_older_versions_go = true};
     for (const Peer& peer : volume.registry().peers())
       seen.latest[peer.slot.value] = {peer.record.number, peer.record.key};
     // A spare gets the name only after this host's takeover, and its key may admit our reads.

@@ -20,7 +20,7 @@ struct LivesSeen {
     bool operator==(const Life&) const = default;
   };
   std::array<Life, most_slots> latest{};  // of each slot
-  uint32_t saw_the_feature = 0;           // so every later life has recorded its name
+  uint32_t saw_names_recorded = 0;        // so every later life has recorded its name
   uint32_t saw_older_versions_go = 0;     // and is in the table, if it may have left a session
 
   bool operator==(const LivesSeen&) const = default;

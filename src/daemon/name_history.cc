@@ -1,11 +1,10 @@
 #include "daemon/name_history.h"
 
+#include "base/hooks.h"
 #include "layout/former_hosts.h"
 
 namespace atsfs {
 namespace {
-
-using enum NameHistory::Recorded;
 
 const EventRecord* find_event(const NameHistory& history, uint32_t index, uint32_t number) {
   const auto event = std::ranges::find_if(history.events, [&](const EventRecord& each) {
@@ -14,24 +13,12 @@ const EventRecord* find_event(const NameHistory& history, uint32_t index, uint32
   return event == history.events.end() ? nullptr : &*event;
 }
 
-// A live slot is about to be fenced if it has lost its key, or has the joiner's host name.
-bool was_fenced(const SlotRecord& slot, const std::string& joiner, const NameInUse& use) {
-  if (slot.state == SlotState::live)
-    return slot.name == joiner || !use.hosts_keys.contains(Key{slot.key});
-  return slot.state == SlotState::fencing ||
-         (slot.state == SlotState::recovered && slot.reason != TakeoverReason::restarted);
-}
-
 bool is_a_command(const std::string& name) { return name.starts_with(commands_name_prefix); }
 
-// As when an older version, which notes nothing, restarts into this one.
 bool has_kept_the_name(const NameHistory& history, uint64_t machine_id, const NameInUse& use) {
   return std::ranges::any_of(history.slots, [&](const SlotRecord& slot) {
-    const Key key{slot.key};
-    const bool had_it = use.was_used_here || (use.under_name && use.under_name->contains(key));
     return slot.state == SlotState::live && slot.machine_id == machine_id &&
-           use.hosts_keys.contains(key) &&
-           (records_its_name(slot) ? slot.initiator == use.name : had_it);
+           use.hosts_keys.contains(Key{slot.key}) && slot.initiator == use.name;
   });
 }
 
@@ -42,34 +29,6 @@ bool has_an_unseen_loss(const NameHistory& history) {
     if (is_lost(slot) && history.seen.latest[place].number < slot.number) return true;
   }
   return false;
-}
-
-// Its name, which is empty if even that is lost.
-std::optional<std::string> find_unrecorded_host(const NameHistory& history, const std::string& host,
-                                                uint64_t machine_id, const NameInUse& use) {
-  const LivesSeen& seen = history.seen;
-  if (history.recorded == always || (seen.saw_the_feature && history.recorded != never))
-    return std::nullopt;
-  for (size_t index = 0; index < history.slots.size(); ++index) {
-    const SlotRecord& slot = history.slots[index];
-    const bool is_own = slot.machine_id == machine_id || use.own_keys.contains(Key{slot.key});
-    if (is_own || is_lost(slot) || seen.has(slot) || is_a_command(slot.name)) continue;
-    const bool has_a_record =
-        records_its_name(slot) && (history.recorded != never || index >= most_slots);
-    if (was_fenced(slot, host, use) && !has_a_record) return slot.name;
-  }
-  for (uint32_t index = 0; index < most_slots; ++index) {
-    for (uint32_t next = history.slots[index].number; next > seen.latest[index].number + 1;
-         --next) {
-      const EventRecord* const event = find_event(history, index, next - 1);
-      if (!event) return "";
-      if (event->is_farewell() || event->reason == TakeoverReason::restarted) continue;
-      // An event does not tell on which side of the upgrade it fell.
-      if (!is_a_command(event->victim_name))
-        return history.recorded == never ? event->victim_name : "";
-    }
-  }
-  return std::nullopt;
 }
 
 // An older version's farewell has no key, but bears the time of its life's own clock.
@@ -91,8 +50,8 @@ bool may_hide_an_older_version(const NameHistory& history, uint64_t machine_id,
                                const NameInUse& use) {
   for (uint32_t index = 0; index < most_slots; ++index) {
     const SlotRecord& slot = history.slots[index];
-    const bool has_left_in_silence = slot.state == SlotState::left && !records_its_name(slot) &&
-                                     !slot.known_features.has(Feature::dated_rights);
+    const bool has_left_in_silence =
+        slot.state == SlotState::left && !records_its_name(slot) && is_of_an_older_release(slot);
     if (has_left_in_silence && slot.machine_id != machine_id && !is_lost(slot) &&
         !history.seen.has(slot) && !is_a_command(slot.name))
       return true;
@@ -108,34 +67,26 @@ bool may_hide_an_older_version(const NameHistory& history, uint64_t machine_id,
 
 }  // namespace
 
-bool NameHistory::has_no_empty_slot() const {
-  return std::ranges::count(std::span(slots).first(host_slots), SlotState::empty,
-                            &SlotRecord::state) == 0;
-}
-
-std::optional<std::string> find_doubt(const NameHistory& history, const std::string& host,
-                                      uint64_t machine_id, const NameInUse& use) {
+std::optional<std::string> find_doubt(const NameHistory& history, uint64_t machine_id,
+                                      const NameInUse& use) {
   if (use.has_kept_its_key || has_kept_the_name(history, machine_id, use)) return std::nullopt;
   if (history.is_damaged)
     return "the records of who had which initiator name are damaged, and no host has mended them";
   if (has_an_unseen_loss(history))
     return "the volume has lost the record of a host that may have had this initiator name";
-  const auto name = find_unrecorded_host(history, host, machine_id, use);
-  if (!name) return std::nullopt;
-  return fmt::format(
-      "{} before 'atsfs upgrade', and nothing records its initiator name or its portals",
-      name->empty() ? "a host whose slot has been reused may have been taken over"
-                    : fmt::format("host {} was taken over", *name));
+  if (!history.has_always_recorded_names && !history.seen.saw_names_recorded &&
+      guard("unrecorded_names_refuse_a_newcomer"))
+    return "the volume dates from a release that did not record who had which initiator name";
+  return std::nullopt;
 }
 
 std::optional<std::string> find_doubt_by_name(const NameHistory& history, uint64_t machine_id,
                                               const NameInUse& use, KeyReach reach) {
   if (history.forerunners == Forerunners::none || use.has_kept_its_key ||
-      has_kept_the_name(history, machine_id, use) ||
-      (history.seen.saw_older_versions_go && !history.admits_older_versions))
+      has_kept_the_name(history, machine_id, use) || history.seen.saw_older_versions_go)
     return std::nullopt;
   const bool are_isids_known =
-      history.recorded == always && history.forerunners < Forerunners::with_unknown_isids;
+      history.has_always_recorded_names && history.forerunners < Forerunners::with_unknown_isids;
   if (reach < (are_isids_known ? KeyReach::any : KeyReach::same_port)) return std::nullopt;
   if (history.forerunners != Forerunners::older_versions)
     return "a host of an earlier volume on this LUN may have left sessions, and the array's keys "

@@ -2,31 +2,21 @@
 // cannot end their sessions, so it needs other proof: see device/name_handover.h.
 //
 // A machine notes the lives that it sees while it has the name (lives_seen.h). A newcomer has seen
-// none. Any other life may have had the name since:
+// none. Any other life may have had the name since. So the joiner is refused if such a life may
+// have been in a record that is damaged or was lost, or may be from before names were recorded.
 //
-// | Such a life                                            | The joiner              |
-// |--------------------------------------------------------|-------------------------|
-// | unmounted, restarted, or was a command's               | mounts                  |
-// | was fenced, and is known to have used the feature (1)  | goes by its record      |
-// | was fenced otherwise                                   | is refused              |
-// | has left neither a slot nor an event, unless (1)       | is refused              |
-// | may have been in a record that is damaged, or was lost | is refused              |
-//
-// (1) Feature::initiator_names. Its slot says so, or the volume was formatted with it, or the
-// joiner has seen it on.
-//
-// A version before Feature::dated_rights says nothing if it unmounts with a path down, and keeps
-// one copy of a former host. A format keeps none. Those sessions share no ISID with the joiner's,
-// so they matter only if the array's keys go by name. Then it is also refused for each of these,
-// unless it has seen that feature on:
+// An older release says nothing if it unmounts with a path down, and keeps one copy of a former
+// host. A format keeps none. Those sessions share no ISID with the joiner's, so they matter only if
+// the array's keys go by name. Then it is also refused for each of these, unless it has had the
+// name since the last older release went:
 //
 // | Such a life                                                   | If a key admits its name at |
 // |---------------------------------------------------------------|-----------------------------|
 // | unmounted under an older version, with no name in its slot    | the same port               |
-// | has no record, and no event of a restart or a present unmount | any port (2)                |
-// | was of an earlier volume, and may have left a session         | any port (2)                |
+// | has no record, and no event of a restart or a present unmount | any port (1)                |
+// | was of an earlier volume, and may have left a session         | any port (1)                |
 //
-// (2) Or the same port, if that volume has not always had (1).
+// (1) Or the same port, if that volume has not always recorded names.
 //
 // An older version's format does not say whether there was an earlier volume. So where the array
 // keeps one key for a whole name, a machine that has no notes of such a volume is refused too.
@@ -39,8 +29,7 @@
 namespace atsfs {
 
 struct NameHistory {
-  enum class Recorded { never, since_an_upgrade, always };
-  Recorded recorded = Recorded::always;
+  bool has_always_recorded_names = true;
   uint32_t host_slots = 0;
   std::vector<SlotRecord> slots;  // `most_slots` by their indexes, and then the former hosts
   std::vector<EventRecord> events;
@@ -50,15 +39,11 @@ struct NameHistory {
   uint64_t volume_id = 0;
   Duration grace{};
   Forerunners forerunners = Forerunners::none;
-  bool admits_older_versions = false;
-
-  // Only then does an older version take the slot of a fenced host with another host name.
-  bool has_no_empty_slot() const;
 };
 
 // What stands in the joiner's way, in words for the operator.
-std::optional<std::string> find_doubt(const NameHistory& history, const std::string& host,
-                                      uint64_t machine_id, const NameInUse& use);
+std::optional<std::string> find_doubt(const NameHistory& history, uint64_t machine_id,
+                                      const NameInUse& use);
 
 // The same, for the second table.
 std::optional<std::string> find_doubt_by_name(const NameHistory& history, uint64_t machine_id,

@@ -51,14 +51,10 @@ Task<Result<NameHistory>> read_history(Device& device, uint64_t name) {
   const Result<VolumeDescription> volume = co_await read_description(device, {}, true);
   if (failed_with(volume, Code::invalid)) co_return history;  // the mount says what is wrong
   CO_TRY(volume);
-  if (!volume->superblock.features.has(Feature::initiator_names)) {
-    history.recorded = NameHistory::Recorded::never;
-  } else if (!has_always_recorded_names(volume->superblock)) {
-    history.recorded = NameHistory::Recorded::since_an_upgrade;
-  }
+  CO_TRY(require_the_format(volume->superblock.features));
+  history.has_always_recorded_names = has_always_recorded_names(volume->superblock);
   history.grace = volume->superblock.grace();
   history.forerunners = forerunners_of(volume->superblock);
-  history.admits_older_versions = !volume->superblock.features.has(Feature::dated_rights);
   const Geometry& geometry = volume->geometry;
   history.host_slots = geometry.host_slots;
   history.volume_id = geometry.volume_id;
@@ -87,22 +83,6 @@ Task<Result<NameHistory>> read_history(Device& device, uint64_t name) {
   co_return history;
 }
 
-// An older version reuses a fenced host's slot and keeps no copy. The event of that takeover still
-// has the host's name.
-std::vector<SlotRecord> with_hosts_from_events(const NameHistory& history) {
-  std::vector<SlotRecord> slots = history.slots;
-  if (!history.has_no_empty_slot() || !guard("joiner_reads_events")) return slots;
-  for (const EventRecord& event : history.events) {
-    auto has_it = [&](const SlotRecord& slot) {
-      return slot.state == SlotState::recovered && slot.name == event.victim_name;
-    };
-    if (event.is_farewell() || event.reason == TakeoverReason::restarted) continue;
-    if (std::ranges::none_of(slots, has_it))
-      slots.push_back({.state = SlotState::recovered, .name = event.victim_name});
-  }
-  return slots;
-}
-
 // A slot with the joiner's own host name is its last boot's, unless it goes on beating.
 Task<Result<bool>> is_beating(Runtime& runtime, Device& device, uint64_t index, SlotRecord first,
                               Duration watch) {
@@ -122,19 +102,9 @@ bool has_name(const SlotRecord& slot, const NameInUse& use) {
   return slot.initiator == use.name || (use.under_name && use.under_name->contains(Key{slot.key}));
 }
 
-// Of a host that was taken over, has not come back, and has not said which name it had.
-bool may_have_had_name(const SlotRecord& slot, const std::vector<SlotRecord>& all) {
-  auto is_its_next_life = [&](const SlotRecord& other) {
-    return other.name == slot.name && other.state == SlotState::live;
-  };
-  return !slot.features_in_use.has(Feature::initiator_names) &&
-         std::ranges::none_of(all, is_its_next_life);
-}
-
 // So that the operator's word outlasts a mount that fails for another reason.
 void note_as_seen(const NameHistory& history, uint64_t name) {
-  LivesSeen seen{.saw_the_feature = history.recorded != NameHistory::Recorded::never,
-                 .saw_older_versions_go = !history.admits_older_versions};
+  LivesSeen seen{.saw_names_recorded = true, .saw_older_versions_go = true};
   for (uint64_t index = 0; index < most_slots; ++index)
     seen.latest[index] = {history.slots[index].number, history.slots[index].key};
   store_lives_seen(name, history.volume_id, seen);
@@ -148,7 +118,7 @@ Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::str
   NameHistory history;
   for (const Instant deadline = runtime.now() + longest_wait_for_mending;;) {
     CO_ASSIGN(history, co_await read_history(device, use.name));
-    const auto doubt = find_doubt(history, host, machine_id, use);
+    const auto doubt = find_doubt(history, machine_id, use);
     if (!doubt) break;
     if (!history.is_damaged || use.hosts_keys.empty() || runtime.now() > deadline) {
       namesakes.push_back({.doubt = *doubt});
@@ -172,22 +142,21 @@ Task<Result<std::vector<Namesake>>> judge_slots(Runtime& runtime, const std::str
            .is_a_guess = true});
     }
   }
-  const std::vector<SlotRecord> slots = with_hosts_from_events(history);
+  const std::vector<SlotRecord>& slots = history.slots;
   for (uint64_t index = 0; index < slots.size(); ++index) {
     const SlotRecord& slot = slots[index];
     const bool has_left_nothing = slot.state == SlotState::empty ||
                                   (slot.state == SlotState::left && !may_have_left_sessions(slot));
     const bool was_here = slot.machine_id == machine_id;
     if (has_left_nothing || (was_here && slot.initiator != use.name)) continue;
-    if (index < history.slots.size() && is_lost(slot)) continue;
+    if (is_lost(slot)) continue;
     if (slot.name.starts_with(commands_name_prefix)) continue;
-    if (!has_name(slot, use) && !may_have_had_name(slot, slots)) continue;
+    if (!has_name(slot, use)) continue;
     bool is_mounted = !was_here && has_name(slot, use) && !slot.is_reusable() &&
                       (!use.is_reserved || use.hosts_keys.contains(Key{slot.key}));
     if (is_mounted && slot.name == host) {
       // A machine that knows its own lives knows a twin, which may be silent for a grace.
-      const bool is_a_twin = !use.own_keys.empty() && !use.own_keys.contains(Key{slot.key}) &&
-                             slot.known_features.has(Feature::dated_rights);
+      const bool is_a_twin = !use.own_keys.empty() && !use.own_keys.contains(Key{slot.key});
       const Duration watch = std::max(longest_watch, is_a_twin ? history.grace : Duration());
       CO_ASSIGN(is_mounted, co_await is_beating(runtime, device, index, slot, watch));
     }

@@ -43,8 +43,6 @@ Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
   ATSFS_ASSERT(!joining_ && (!life_ || life_->ended));
   auto life = std::make_shared<Life>();
   life->opened_with = device_options_;
-  const auto is_proved = std::make_shared<bool>(true);
-  life->opened_with.on_unproved_name = [is_proved] { *is_proved = false; };
   CO_ASSIGN(life->device, co_await open_device(loop_, life->opened_with));
   joining_ = life->device.get();
   if (stopping_) stop_rejoining();
@@ -55,7 +53,7 @@ Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
     co_return fail(volume.error());
   }
   life->volume = std::move(*volume);
-  if (device_options_.role == KeyKind::host && *is_proved) {
+  if (device_options_.role == KeyKind::host) {
     life->watch = std::make_shared<LifeWatch>(loop_);
     life->watch->start(*life->volume, life->device->initiator().name);
   }
@@ -83,7 +81,7 @@ Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
   ATSFS_ASSERT(!life_);
   mount_options_.inherited_files = std::move(inherited_files);
   auto life = co_await begin_life();
-  if (!life && life.error().message.contains("no room for another key") && !stopping_) {
+  if (failed_with(life, Cause::no_room_for_a_key) && !stopping_) {
     const bool has_made_room = co_await remove_a_key_of_the_last_boot(loop_, device_options_);
     if (has_made_room) life = co_await begin_life();
   }

@@ -21,8 +21,9 @@ struct Guest {
 };
 
 // What a trial ends with if it finds nothing wrong.
-constexpr std::string_view only_tried = "it was only tried";
-Task<Status> end_trial() { co_return fail(Code::not_ready, "{}", only_tried); }
+Task<Status> end_trial() {
+  co_return fail({Code::not_ready, "it was only tried", Cause::only_tried});
+}
 
 // Each of the `rows` names a guest, as describe() does.
 std::map<Process, Json> by_process(const Result<std::vector<Json>>& rows) {
@@ -95,7 +96,7 @@ Task<> resume(Host& host, std::shared_ptr<Volume> volume, Guest& guest, bool is_
   for (StoppedDisk& disk : guest.disks) {
     if (disk.conclude) disk.conclude(guest.refusal);
   }
-  if (guest.refusal && guest.refusal->error.message == only_tried) guest.refusal.reset();
+  if (guest.refusal && guest.refusal->error.cause == Cause::only_tried) guest.refusal.reset();
 }
 
 Task<Json> describe(Volume& volume, Process process, const Guest& guest, bool was_tried) {

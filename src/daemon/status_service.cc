@@ -92,7 +92,7 @@ class StatusService final : public Service {
       const Instant now = daemon_.loop().now();
       const bool is_due = beats % beats_between_pages == 0;
       if (is_due) maker.sample(now);
-      if (volume->is_fenced() || !volume->status_board().is_on()) continue;
+      if (volume->is_fenced()) continue;
       if (std::exchange(published_by, volume->incarnation()) != volume->incarnation())
         published = {};
 

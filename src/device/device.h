@@ -136,13 +136,15 @@ struct Witness {
 // What the slots say that bears on this host's share of the LUN's keys.
 struct KeyCensus {
   size_t hosts = 1;
-  bool shares_the_limit = false;  // a host that is refused a key tells the others
-  size_t limit = 0;               // as one has told it, or 0
-  size_t rank = 0;                // among the hosts that answer
+
+  size_t limit = 0;  // as a host that was refused a key has told it, or 0
+  size_t rank = 0;   // among the hosts that answer
 };
 
-inline constexpr std::string_view lun_has_gone_back =
-    "the LUN has gone back in time: it is a clone, or was rolled back";
+inline Error lun_has_gone_back() {
+  return {Code::fenced, "the LUN has gone back in time: it is a clone, or was rolled back",
+          Cause::lun_has_gone_back};
+}
 
 inline Error recalled() { return {Code::recalled, "the array did not answer one of its commands"}; }
 

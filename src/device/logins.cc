@@ -119,7 +119,10 @@ void disconnect_all(const Paths& paths) {
 Task<Status> ask(Path& path, const Paths& all, const Question& question, bool& is_answered) {
   Status status = co_await path.connect();
   if (status) status = co_await question(path);
-  if (!status) co_return fail(status.error().code, "{}: {}", path.name(), status.error().message);
+  if (!status) {
+    status.error().message.insert(0, path.name() + ": ");
+    co_return status;
+  }
   is_answered = true;
   disconnect_all(all);
   co_return ok();

@@ -58,14 +58,14 @@ Task<Status> MissedNotices::check_mark() {
   const RollbackMark mark = *lun_.rollback_mark();  // as it was before the read
   SectorBytes bytes;
   CO_ASSIGN(const bool is_read, co_await try_to_read(mark.sector, bytes));
-  if (is_read && mark.has_gone_back(bytes)) paths_.end(std::string(lun_has_gone_back));
+  if (is_read && mark.has_gone_back(bytes)) paths_.end(lun_has_gone_back());
   co_return ok();
 }
 
 Task<Status> MissedNotices::check_witnesses() {
   CO_ASSIGN(const bool is_one_missing,
             co_await recent_.is_one_missing(std::bind_front(&MissedNotices::try_to_read, this)));
-  if (is_one_missing) paths_.end(std::string(lun_has_gone_back));
+  if (is_one_missing) paths_.end(lun_has_gone_back());
   co_return ok();
 }
 

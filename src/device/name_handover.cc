@@ -196,21 +196,6 @@ Task<Result<KeyReach>> find_reach_as_an_observer(EventLoop& loop, const OpenOpti
   co_return reach;
 }
 
-// To refuse a restart would end its guests.
-Task<> keep_the_name(EventLoop& loop, const OpenOptions& options, NameLock& lock, Key last) {
-  if (last.value == lock.standing_key() || options.has_no_old_writes) co_return;
-  const bool may_admit_others = co_await may_be_the_whole_names(&loop, options, last);
-  if (!may_admit_others) co_return;
-  lock.keep_to_bound_seats();
-  lock.note_own_key(last.value);
-  if (options.on_unproved_name) options.on_unproved_name();
-  spdlog::warn(
-      "an older version may have taken the name {} while writes of another machine were on their "
-      "way, so this host uses no further NAME:pathN and could not rejoin. If the array lists no "
-      "session of another machine under that name, restart once with --no-old-writes",
-      options.initiator_name);
-}
-
 }  // namespace
 
 Task<> free_renumbered_seats(EventLoop& loop, const OpenOptions& options, NameLock& lock) {
@@ -258,14 +243,12 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
   // nor need a machine that has been refused and tries again.
   if (use.hosts_keys.contains(Key{last.key})) {
     if (!last.other_host.empty()) co_return name_is_taken(options, last.other_host);
-    co_await keep_the_name(loop, options, lock, Key{last.key});
     co_return ok();
   }
 
   for (const uint64_t key : lock.own_keys()) use.own_keys.insert(Key{key});
   use.is_vouched_for = options.has_no_old_writes;
   use.has_kept_its_key = use.hosts_keys.contains(Key{lock.standing_key()});
-  use.was_used_here = !options.portals.empty() || lock.bound_seats() > 0;
   use.find_key_reach =
       std::bind_front(find_key_reach, &loop, options_to_look(options, use), use.keys);
   use.may_be_the_whole_names =
@@ -301,12 +284,6 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
                              owner.host));
   }
   if (doubt) co_return cannot_be_shown(options, *doubt);
-  lock.allow_every_seat();
-  // A restart with no proof was cut off before it registered, so the key before it still stands.
-  const auto kept = std::ranges::find_first_of(use.own_keys, use.hosts_keys);
-  if (kept != use.own_keys.end() && last.key != 0 && last.other_host.empty() &&
-      lock.standing_key() == 0)
-    co_await keep_the_name(loop, options, lock, *kept);
   co_return ok();
 }
 

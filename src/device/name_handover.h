@@ -15,9 +15,7 @@
 // | one with no record, or a lost one | This machine had the name after it: daemon/name_history.h |
 // | one that no record would show     | That, or the array's keys do not go by name               |
 //
-// No host name and no clock shows anything. Nor does an older version's key. A restart goes on
-// under one all the same, but where a key admits its name at every portal, with no further
-// NAME:pathN.
+// No host name and no clock shows anything.
 //
 // Invariant: until the name is known to be free, no login has an ISID that a host may have, and
 // nothing is registered where that could admit a host's writes or replace its key.

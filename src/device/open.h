@@ -39,8 +39,8 @@ struct NameInUse {
   std::set<Key> hosts_keys;  // all of them
   // Those that were registered under it, if the array tells.
   std::optional<std::set<Key>> under_name;
-  std::set<Key> own_keys;         // see NameLock
-  bool was_used_here = false;     // by the kernel, or by a program that has left seats bound
+  std::set<Key> own_keys;  // see NameLock
+
   bool has_kept_its_key = false;  // this machine, through a reboot
   bool is_vouched_for = false;
   std::function<Task<Result<KeyReach>>()> find_key_reach;  // once the observer has its key
@@ -74,7 +74,6 @@ struct OpenOptions {
   // A daemon's. It reads the volume through an observer's Device, which has no key yet.
   std::function<Task<Result<std::vector<Namesake>>>(Device&, NameInUse)> find_namesakes;
   bool has_no_old_writes = false;  // the operator vouches for each Namesake that is not mounted
-  std::function<void()> on_unproved_name;  // a restart has kept one: see name_handover.h
   // Its first line is the CHAP secret. The user is the URL's, or else the initiator name.
   std::string chap_secret_file;
   // Records have checksums of their own, so only a program that carries guests' data needs digests.

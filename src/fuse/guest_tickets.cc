@@ -128,8 +128,6 @@ Task<bool> has_settled_in(Request request, Process guest) {
 // No link can bring it a ticket, so it is refused before it has its memory.
 Task<Status> refuse_if_hopeless(Request request, Opening& opening) {
   Handle& handle = *opening.handle;
-  if (!opening.volume->features().has(Feature::tickets) && handle.is_held_for(Access::exclusive))
-    co_return fail(Code::superseded, "until 'atsfs upgrade', a migration's target needs --from");
   if (opening.program() == Program::tpm)
     co_return fail(Code::superseded, "this TPM's state comes from elsewhere, and has no ticket");
   if (!handle.token().is_open_for_writing || opening.marks.had_readers) co_return ok();

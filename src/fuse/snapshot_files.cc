@@ -115,11 +115,6 @@ class SnapshotRequest {
     const Program program = co_await request_.identify_caller(O_RDONLY);
     if (runs_a_guest(program)) {
       CO_TRY(co_await hold(request_.id));
-      if (!filesystem_.host.volume()->features().has(Feature::clones)) {
-        co_return fail(Code::busy,
-                       "a guest cannot open a snapshot until 'atsfs upgrade', since nothing could "
-                       "keep that from being deleted");
-      }
       filesystem_.snapshot_holds.note_guest(request_.id, process_of(pid_t(request_.header.pid)));
     }
     co_return co_await answer_with(fuse_open_out{.fh = request_.id, .open_flags = FOPEN_DIRECT_IO});

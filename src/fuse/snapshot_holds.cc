@@ -61,17 +61,13 @@ Task<Status> SnapshotHolds::add(uint64_t opening, SnapshotId snapshot, uint32_t 
       co_return fail(Code::too_large, "user {} has too many snapshots open; close some", user);
     keep(snapshot, note(opening, snapshot, user), opening);
   }
-  // This host may not have heard of an upgrade yet.
-  if (const std::shared_ptr<Volume> volume = host_.volume();
-      !volume->features().has(Feature::clones))
-    CO_TRY(co_await volume->snapshots().context().session.reread_superblock());
   co_return co_await enter(snapshot);
 }
 
 Task<Status> SnapshotHolds::enter(SnapshotId snapshot) {
   const std::shared_ptr<Volume> volume = host_.volume();
   const bool is_due = holds_.contains(snapshot) && holds_.at(snapshot).volume != volume;
-  if (!is_due || !volume->features().has(Feature::clones)) co_return ok();
+  if (!is_due) co_return ok();
   const std::shared_ptr<ByteLocks> table = holds_.at(snapshot).table;
   CO_ASSIGN(const std::unique_ptr<Handle> image, co_await volume->open(snapshot.file));
   const std::shared_ptr<FileLocks> locks = volume->locks(*image, table);

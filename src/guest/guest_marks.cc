@@ -13,7 +13,6 @@ constexpr LockOwner owner{1};
 
 Task<Status> GuestMarks::enter(Mark mark) {
   Entry entry{host_.locks(mark.first), host_.volume()};
-  if (!entry.volume->features().has(Feature::clones)) co_return ok();
   CO_ASSIGN(const std::unique_ptr<Handle> image, co_await entry.volume->open(mark.first));
   entry.locks = entry.volume->locks(*image, entry.table);
   const ByteLock lock{.range = mark.second, .owner = owner, .opening = {owner.value}};

@@ -4,13 +4,6 @@
 
 namespace atsfs {
 
-const User* HoldKeeper::find_source(const User& user, const Credential& shown,
-                                    const LeaseRecord& lease) const {
-  if (shown.kind != Credential::Kind::pair) return holds_.find_holder(shown.ticket);
-  const bool is_the_only_holders = is_of_the_latest_hold(shown, lease) && holds_.may_let_go();
-  return is_the_only_holders ? holds_.find_holder_beside(&user) : nullptr;
-}
-
 Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure) {
   CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
   if (user.token.guest.is_holding) co_return ok();
@@ -19,7 +12,7 @@ Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure
   CO_TRY(holds_.check_welcome(user, lease));
   const GuestState guest = Bid{user.token.guest, user.links}.as_shown_to(lease);
   const Ticket shown = guest.credential.ticket;
-  const User* const source = find_source(user, guest.credential, lease);
+  const User* const source = holds_.find_holder(shown);
 
   Proof proof = proof_of(guest, lease, lease_holder_.written_in(), context_.lineage.history);
   Holder holder = holds_.find_holder_beside(&user) ? Holder::neighbour : Holder::nobody;
@@ -34,26 +27,21 @@ Task<Status> HoldKeeper::begin(User& user, Purpose purpose, bool is_a_new_tenure
 
   const bool is_alone = !holds_.find_holder_beside(&user);
   const bool shares = !is_alone || is_shared(shown, lease_holder_.with_ended_holds());
-  // A pair cannot tell two holds of one tenure apart.
-  const bool ends_pairs = is_alone && !is_a_new_tenure && context_.session.has(Feature::handoffs);
-  // That ends its own too, and no ticket would tell the next daemon that it has been admitted.
-  if (ends_pairs && !context_.session.has(Feature::tickets))
-    holds_.amend(user, [&](GuestState& next) { next.credential = holds_.own({}, lease.tenure); });
+  const bool is_a_further_hold = is_alone && !is_a_new_tenure;
   CO_TRY(co_await lease_holder_.amend_tickets([&](LeaseRecord& next) {
     keep_longest(next, shown);
     stop_sharing(next, shown);
     if (!shares) next.shared = 0;
     // A second QEMU that is about to fail must not cost a running guest its target.
-    if (is_alone)
-      make_latest(next, context_.session.has(Feature::tickets) ? guest.drawn : Ticket{});
-    next.handoffs += ends_pairs;
+    if (is_alone) make_latest(next, guest.drawn);
+    next.handoffs += is_a_further_hold;
   }));
   holds_.amend(user, [=](GuestState& next) {
     next.shares = shares;
     next.drawn = guest.drawn;
   });
   user.has_changed |= purpose == Purpose::write;
-  holds_.begin(user, lease_holder_.finding(), lease_holder_.lease().tenure());
+  holds_.begin(user, lease_holder_.finding());
   holds_.block_changes();
   co_return ok();
 }
@@ -62,16 +50,13 @@ Task<Status> HoldKeeper::renew(User& user) {
   CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
   const GuestState& guest = user.token.guest;
   if (!guest.is_holding || guest.drawn == Ticket{}) co_return ok();
-  const HostSession& session = context_.session;
   CO_TRY(co_await lease_holder_.amend_tickets([&](LeaseRecord& next) {
     enter_ticket(next, guest.credential.ticket, false, lease_holder_.written_in());
-    make_latest(next, session.has(Feature::tickets) ? guest.drawn : Ticket{});
-    next.handoffs += session.has(Feature::handoffs);
+    make_latest(next, guest.drawn);
+    ++next.handoffs;
     next.taken_back = bool(next.successor);
-    // An older host's target needs no more than the name to ask for the file.
-    if (!session.has(Feature::tickets)) forget_successor(next);
   }));
-  if (guest.is_holding) holds_.take_drawn_ticket(user, lease_holder_.lease().tenure());
+  if (guest.is_holding) holds_.take_drawn_ticket(user);
   co_return ok();
 }
 

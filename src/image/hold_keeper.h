@@ -29,9 +29,6 @@ class HoldKeeper {
   Task<Status> bring_forward(User& user);
 
  private:
-  const User* find_source(const User& user, const Credential& shown,
-                          const LeaseRecord& lease) const;
-
   ImageContext& context_;
   LeaseHolder& lease_holder_;
   Holds& holds_;

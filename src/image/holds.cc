@@ -63,12 +63,8 @@ Ticket Holds::new_ticket(Process process) const {
   return std::max(drawn, Ticket{1});
 }
 
-Credential Holds::own(Ticket ticket, Tenure tenure) const {
+Credential Holds::own(Ticket ticket) const {
   Credential credential = Credential::of(ticket);
-  if (!has_tickets()) {
-    credential = {
-        .kind = Credential::Kind::pair, .tenure = tenure, .handoffs = Credential::any_handoffs};
-  }
   credential.is_heard = true;
   credential.history = context_.lineage.history;
   return credential;
@@ -112,7 +108,7 @@ bool Holds::may_let_go() const {
   return !holder || (holder->token.guest.drawn == Ticket{} && !find_holder_beside(holder));
 }
 
-void Holds::begin(User& user, const Finding& disk, Tenure tenure) {
+void Holds::begin(User& user, const Finding& disk) {
   // Its ticket outranks what its handles have seen.
   for (User* each : users_.of_the_same_guest(user)) {
     if (each->is_suspended) continue;
@@ -122,14 +118,14 @@ void Holds::begin(User& user, const Finding& disk, Tenure tenure) {
     });
   }
   if (user.has_changed) hold_without_a_lock(user);
-  take_drawn_ticket(user, tenure);
+  take_drawn_ticket(user);
 }
 
-void Holds::take_drawn_ticket(const User& user, Tenure tenure) {
+void Holds::take_drawn_ticket(const User& user) {
   amend(user, [&](GuestState& next) {
     next.links = {};
     next.is_overwritten = false;
-    next.credential = own(std::exchange(next.drawn, {}), tenure);
+    next.credential = own(std::exchange(next.drawn, {}));
     next.is_holding = next.has_held = true;
     next.owes_its_hold = false;
   });
@@ -158,7 +154,7 @@ void Holds::end(const User& holder) {
     ended_.push_back(holder.token.guest);
     ended.shares = false;
   }
-  if (has_tickets()) ended_.push_back(ended);
+  ended_.push_back(ended);
   block_changes();
 }
 
@@ -194,11 +190,6 @@ void Holds::review() {
   if (context_.closing) return;
   for (const User& user : users_) {
     if (!holds(user) || user.is_stranded) continue;
-    if (has_tickets() && user.token.guest.credential.kind == Credential::Kind::pair) {
-      reached("ticket_drawn_at_the_upgrade");
-      amend(user,
-            [&](GuestState& next) { next.credential = own(new_ticket(user.token.process), {}); });
-    }
     if (!is_needed(user)) end(user);
   }
 }

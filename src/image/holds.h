@@ -33,15 +33,15 @@ class Holds {
   // To let go would hit only the hold that the lease shows.
   bool may_let_go() const;
 
-  Credential own(Ticket ticket, Tenure tenure) const;  // for the guest whose hold it is
-  void begin(User& user, const Finding& disk, Tenure tenure);
-  void take_drawn_ticket(const User& user, Tenure tenure);
+  Credential own(Ticket ticket) const;  // for the guest whose hold it is
+  void begin(User& user, const Finding& disk);
+  void take_drawn_ticket(const User& user);
   void let_go(const User& holder);
   void note_unlock(const User& user);
   void note_leaving(User& user);
   // `lease` is null unless this host writes the file.
   void note_woken(const User& user, const LeaseRecord* lease);
-  // Ends the holds that nobody needs, and gives a ticket to those from before Feature::tickets.
+  // Ends the holds that nobody needs.
   void review();
 
   // Those that have ended in order, and are not known to be in the lease.
@@ -58,7 +58,6 @@ class Holds {
   void strike_for(const User& writer, LeaseRecord& lease, Tenure written_in) const;
 
  private:
-  bool has_tickets() const { return context_.session.has(Feature::tickets); }
   Ticket new_ticket(Process process) const;
   bool is_needed(const User& holder) const;
   void end(const User& holder);

@@ -22,12 +22,12 @@ Purpose purpose_of(const User& user, Access access) {
 }
 
 // Only a change can be the arrival of a guest with no locks.
-Claimant claimant_of(const User& user, Purpose purpose, const HostSession& session) {
+Claimant claimant_of(const User& user, Purpose purpose) {
   const Token& token = user.token;
   Claimant claimant{.is_open_for_writing = token.is_open_for_writing,
                     .program = token.program,
                     .is_being_woken = user.is_suspended};
-  if (purpose == Purpose::write && session.has(Feature::handoffs))
+  if (purpose == Purpose::write)
     claimant.age = token.stage == Stage::fresh ? Claimant::Age::fresh : Claimant::Age::old;
   if (token.guest.is_holding) claimant.kept = token.guest.credential.ticket;
   return claimant;
@@ -195,7 +195,7 @@ Task<Status> Image::take_lease(User& user, Purpose purpose, Duration deadline, b
   const bool yields =
       purpose == Purpose::write && user.access != Access::shared && !user.is_suspended;
   const Bid bid{user.token.guest, user.links};
-  Claimant claimant = claimant_of(user, purpose, session_);
+  Claimant claimant = claimant_of(user, purpose);
   claimant.is_hurried = is_hurried;
   if (begins_a_hold(user, purpose)) {
     lease_holder_.holds().draw(user);

@@ -21,18 +21,12 @@ void Images::start() {
 }
 
 Task<> Images::heed_notices() {
-  bool had_tickets = false;
   while (co_await context_.heartbeat.next_tick() && !context_.closing) {
     context_.notices.tick();
     context_.pulses.look();
-    const bool is_upgraded = std::exchange(had_tickets, context_.session.has(Feature::tickets)) !=
-                             context_.session.has(Feature::tickets);
     for (const auto& [file, image] : images_) {
       image->watch_for_successor();
       image->watch_for_arrivals();
-      // That draws the tickets. After a failure, the next checkpoint writes them.
-      if (is_upgraded && image->lease_holder().holds().find_holder_beside(nullptr))
-        context_.session.background().spawn(settle_image(image));
     }
   }
 }

@@ -50,7 +50,7 @@ Task<Status> SuccessorWatch::tell_the_writer() {
   Registry& registry = context_.registry;
   const LeaseRecord lease = lease_holder_.lease().record();
   if (!lease.awaits_release || lease.is_locked || lease.writer == session.self() ||
-      lease.writer == lease.successor || !session.has(Feature::handoffs)) {
+      lease.writer == lease.successor) {
     co_return ok();
   }
   context_.notices.post(file_);

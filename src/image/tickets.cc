@@ -24,10 +24,6 @@ Task<Result<LeaseRecord>> read_lease(Image& image) {
 
 Credential of_the_latest_hold(const LeaseRecord& lease, const ImageContext& context) {
   Credential credential = Credential::of(lease.ticket);
-  if (lease.ticket == Ticket{}) {
-    credential = {
-        .kind = Credential::Kind::pair, .tenure = lease.last_held_in, .handoffs = lease.handoffs};
-  }
   credential.is_heard =
       is_being_written(lease, context.registry) &&
       (lease.writer == context.session.self() || context.pulses.is_heard(lease.writer));
@@ -45,7 +41,7 @@ Result<Credential> of_the_holder_on(const std::string& host, const LeaseRecord& 
     return fail(is_that_host(successor_of(lease, context)) ? Code::not_ready : Code::busy,
                 "{} does not hold the image; see 'atsfs ls'", host);
   }
-  if (lease.ticket == Ticket{} && context.session.has(Feature::tickets))
+  if (lease.ticket == Ticket{})
     return fail(Code::not_ready, "{} holds the image, but not for a guest", host);
   const Credential credential = of_the_latest_hold(lease, context);
   if (!credential.is_heard)
@@ -65,7 +61,7 @@ Task<Result<Credential>> await_holder_on(std::string host, Image& image) {
   }
 }
 
-// The name counts as a handoff, so a pair is read after it.
+// The holder may change while it is named.
 Task<Result<Credential>> succeed(std::string host, Image& image) {
   CO_TRY(co_await await_holder_on(host, image));
   CO_TRY(co_await image.hand_off(image.context().session.self(), false));
@@ -181,13 +177,6 @@ Task<> go_on(Handle& handle) {
   holds.block_changes();
   if (!handle.is_suspended()) (void)co_await image->hold_keeper().renew(user);
   if (!guard("failed_ticket_is_owed")) holds.amend(user, [](GuestState& next) { next.drawn = {}; });
-  // An older host can tell that its target is left over only by a later tenure.
-  const bool needs_a_new_tenure = !image->context().session.has(Feature::tickets) &&
-                                  !handle.is_suspended() && !holds.has_a_lock(user) &&
-                                  guard("older_host_sees_a_source_go_on");
-  if (!needs_a_new_tenure) co_return;
-  (void)co_await end_hold(handle);
-  (void)co_await image->begin_hold(user);  // else its next change does
 }
 
 void keep_ticket(Handle& handle) {

@@ -91,37 +91,35 @@ struct LeaseRecord {
   // not merely changed the file.
   bool is_locked = false;
 
-  // With Feature::handoffs, for a migration with no locks. See image/successor_watch.h.
+  // For a migration with no locks. See image/successor_watch.h.
   uint32_t handoffs = 0;  // rises with each name, and whenever a holder goes on in the same tenure
   bool is_name_only = false;         // the last handoff released nothing
   bool was_free_when_named = false;  // and nobody has written since
   bool is_asked_for = false;         // by the successor's first change
 
-  // The rest are with Feature::handoffs too.
   Sharing last_sharing;
   bool is_abandoned = false;  // a tidier has replaced a writer whose guest may yet be resumed
 
-  // Only versions before Feature::tickets use these. They may hold anything, and are carried along.
+  // Only c9a541fd used these. They may hold anything, and are carried along.
   std::array<uint8_t, 8> padding{};
   std::array<uint8_t, 48> more_padding{};
 
-  // With Feature::tickets. See lease/ticket_rule.h.
+  // See lease/ticket_rule.h.
   Ticket ticket;                    // of the latest hold
   std::array<Ticket, 4> good{};     // of guests' holds that ended in order; the oldest drops out
   Tenure good_since;                // `good` counts only while no later tenure has written
   std::array<LinkHash, 2> links{};  // connections over which the holder may be migrating
 
-  // With Feature::snapshots. It keeps the origin alive; reads go by the root page's.
+  // It keeps the origin alive; reads go by the root page's.
   CloneOrigin origin;
 
-  // With Feature::tickets too.
   uint8_t shared = 0;  // a bit for each of `good` whose hold overlapped another guest's
   // For a later life of the successor: its host, and the name's end in seconds of that host's
   // clock.
   HostTag successor_host;
   uint32_t successor_until = 0;
 
-  bool is_protected = false;  // with Feature::policies: it can have no writer in the foreground
+  bool is_protected = false;  // it can have no writer in the foreground
 
   bool operator==(const LeaseRecord&) const = default;
   // No host's own use of the lease changes what this says to it.

@@ -1,4 +1,4 @@
-// With Feature::dated_rights, what a mender must know of a file is noted outside the page of its
+// What a mender must know of a file is noted outside the page of its
 // lease and inode. A note is an attribute with no name, in any of the file's xattr records. It has
 // a version of the record that it is about, and of each kind the highest counts.
 //

@@ -20,10 +20,15 @@ static_assert(status_page_table.value + most_slots <= former_host_table.value);
 // machine.
 inline constexpr std::string_view commands_name_prefix = "atsfs-tool-";
 
-// A host that did not use the feature has not said which name it had. A joiner has yet to hear.
+// A converted volume still has slots of the releases that did not know the whole format.
+inline bool is_of_an_older_release(const SlotRecord& slot) {
+  return !slot.known_features.has_the_format();
+}
+
+// The oldest of those did not say which name they had. A joiner has yet to say what it uses.
 inline bool records_its_name(const SlotRecord& slot) {
-  const Features features = slot.is_joining ? slot.known_features : slot.features_in_use;
-  return features.has(Feature::initiator_names);
+  constexpr Features initiator_names{1 << 11};
+  return bool((slot.is_joining ? slot.known_features : slot.features_in_use) & initiator_names);
 }
 
 inline bool may_have_left_a_name(const SlotRecord& slot) {
@@ -32,8 +37,7 @@ inline bool may_have_left_a_name(const SlotRecord& slot) {
 
 // 3b9bbe59 does not enter itself in the table if it unmounts with a path down.
 inline bool may_have_left_sessions(const SlotRecord& slot) {
-  return slot.state == SlotState::left && slot.initiator != 0 &&
-         !slot.known_features.has(Feature::dated_rights);
+  return slot.state == SlotState::left && slot.initiator != 0 && is_of_an_older_release(slot);
 }
 
 // A slot that was mended or repaired with no copy to go by, or a loss_up_to() in the table.
@@ -46,7 +50,7 @@ inline SlotRecord loss_up_to(Incarnation last) {
   return {.state = SlotState::recovered, .number = last.number, .recoverer = last};
 }
 
-// The last byte of Superblock::reserved, on a volume that was formatted with the feature on.
+// The last byte of Superblock::reserved, unless the volume is from c9a541fd.
 inline constexpr uint8_t names_were_always_recorded = 2;
 
 inline bool has_always_recorded_names(const Superblock& superblock) {

@@ -22,7 +22,7 @@ inline constexpr ByteRange every_byte{0, INT64_MAX};
 // flock(2) never meets fcntl(2), so it locks a byte that no range of theirs reaches or adjoins.
 inline constexpr ByteRange flock_byte{every_byte.last + 2, every_byte.last + 2};
 
-// With Feature::clones. Whoever needs the snapshot of that epoch to stay shares this byte of its
+// Whoever needs the snapshot of that epoch to stay shares this byte of its
 // image, and a deletion has it alone.
 constexpr ByteRange snapshot_byte(uint32_t epoch) {
   const uint64_t byte = flock_byte.last + 2 + epoch;

@@ -147,7 +147,7 @@ struct RootPage : Stretches<max_stretches> {
   std::array<MapEntry, direct_entries> entries{};
   Tenure last_writers_tenure;
 
-  // With Feature::snapshots.
+  // For snapshots.
   std::array<Block, 2> index_blocks{};  // one for each copy of the table and the planes' headers
   uint8_t planes = 0;                   // the wide planes from 1 to this exist
   bool has_table = false;

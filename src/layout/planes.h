@@ -1,4 +1,4 @@
-// Where a file keeps further versions of a MiB, with Feature::snapshots. The map of pages.h is
+// Where a file keeps further versions of a MiB. The map of pages.h is
 // plane 0. Each *wide* plane is a map of the same kind, whose entries also have an epoch and a mask
 // of pages, and whose stretches are named by a header in the file's index blocks.
 //

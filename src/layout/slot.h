@@ -59,7 +59,7 @@ struct Bulletin {
   uint64_t pending_frees = 0;  // discarded blocks that it means to free, as far as it knows
   bool tidying = false;        // it has space to give back that pending_frees may not count
   bool hungry = false;         // it can find no space: please give back regions that have some
-  // With Feature::snapshots: regions with free blocks that it has just given back to hungry hosts,
+  // Regions with free blocks that it has just given back to hungry hosts,
   // each as its index plus 1. Stored apart.
   std::array<uint32_t, 3> offered{};
   std::vector<RegionIndex> wanted;  // it has blocks to free in these: please give them back
@@ -70,7 +70,7 @@ struct Bulletin {
   uint32_t handed_off = 0;
   // From the tail up to here, each place of the journal has held an intact page. Also apart.
   Sequence filled_end;
-  // With Feature::mending. Also apart.
+  // Also apart.
   MendingCall call;
   MendingAnswer answer;
   // With Feature::lone_pages, and apart: a page before this may have only one copy.
@@ -114,11 +114,10 @@ struct SlotRecord {
   Features known_features;
   Features features_in_use;          // those that it has heard to be on
   bool is_joining = false;           // the name is only asked for: another live slot may have it
-  std::array<uint8_t, 5> padding{};  // only versions before Feature::tickets use it
-  // With Feature::initiator_names, the two fields of an Initiator (device/device.h).
+  std::array<uint8_t, 5> padding{};  // only c9a541fd used it
+  // The two fields of an Initiator (device/device.h).
   uint64_t initiator = 0, ports = 0;
-  bool is_forgotten = false;  // with Feature::policies: it has ended, and is no longer listed
-  // With Feature::large_fleets.
+  bool is_forgotten = false;  // it has ended, and is no longer listed
   Suspension suspension = Suspension::refused;
   uint16_t key_limit = 0;  // the LUN has refused a key while it held so many; 0 if it never has
 
@@ -198,7 +197,7 @@ struct EventRecord {
   uint64_t records_replayed = 0;
   std::string victim_name, recoverer_name;
   std::string victim_version;
-  uint64_t victim_key = 0, victim_beats = 0;  // from its slot, with Feature::stale_guests
+  uint64_t victim_key = 0, victim_beats = 0;  // from its slot
   // The journal ended at a page that was torn or destroyed in both copies. Nothing tells which.
   bool end_was_ruined = false;
 

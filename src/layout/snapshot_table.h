@@ -73,7 +73,7 @@ struct SnapshotTable {
   Epoch epoch;                         // the image's, when this was written
   std::vector<SnapshotRow> snapshots;  // by epoch, and all before the image's
   std::vector<Branch> branches;        // by `first`
-  std::vector<PastRequest> past{};     // with Feature::clones: the latest, in the room that is left
+  std::vector<PastRequest> past{};     // the latest, in the room that is left
 
   bool operator==(const SnapshotTable&) const = default;
   static void fields(auto& codec, auto& self) {

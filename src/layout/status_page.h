@@ -1,4 +1,4 @@
-// What hosts tell operators, with Feature::status_pages. No decision rests on any of it, and a
+// What hosts tell operators. No decision rests on any of it, and a
 // sector that is blank, damaged or out of date is simply not shown.
 //
 // Each record is one sector in the first MiB, past the events of the largest volume. It is written

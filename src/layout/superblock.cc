@@ -9,11 +9,12 @@ Status require_format(uint32_t format, Features features, Features known) {
                 "the volume has format {} and this atsfs uses format {}; install a newer atsfs",
                 format, current_format);
   }
-  if (format < current_format || Features::of_the_format() - features) {
+  if (format < current_format || Features::of_the_oldest_volume() - features) {
     return fail(
         Code::unsupported,
-        "the volume has a format from before atsfs 0.2, which this version does not read; "
-        "copy its files to a new volume, or convert it with 'atsfs upgrade' of version 0.2");
+        "the volume has a format from atsfs 0.2 or before, which this version does not read; "
+        "copy its files to a new volume, or run 'atsfs upgrade' of the release that wrote it and "
+        "of each later one");
   }
   return require_features(features, known);
 }
@@ -57,6 +58,13 @@ SettingsNote judge_settings_note(std::span<const uint8_t> note,
 Status require_no_repair(const Superblock& superblock) {
   if (!superblock.under_repair) return ok();
   return fail(Code::busy, "a repair has not finished; run 'atsfs check --repair'");
+}
+
+Status require_the_format(Features used) {
+  if (used.has_the_format()) return ok();
+  return fail(Code::unsupported,
+              "the volume has an older format; unmount it on every host, and run 'atsfs upgrade "
+              "URL' to convert it");
 }
 
 Status require_features(Features used, Features known) {

@@ -94,6 +94,7 @@ struct SettingsNote {
 SettingsNote judge_settings_note(std::span<const uint8_t> note,
                                  std::span<const uint8_t> first_sector, const Geometry& geometry);
 
+Status require_the_format(Features used);
 Status require_features(Features used, Features known);
 Status require_no_repair(const Superblock& superblock);
 

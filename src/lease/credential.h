@@ -16,7 +16,7 @@ struct Credential {
     needless,  // it boots, the disk has been plugged in, or the operator vouches for it
     missing,   // it brings memory, and has nothing to show yet
     ticket,
-    pair,  // `tenure` and `handoffs` stand in, since the hold had no ticket: see Feature::tickets
+    pair,  // shows nothing: only an older daemon leaves one, from a volume that had no tickets
   };
   static constexpr uint32_t any_handoffs = UINT32_MAX;  // for the guest whose hold it was
 

@@ -134,7 +134,6 @@ bool EndedLives::outlasts(LockedRange lock, Incarnation ended) const {
 
 Task<Result<std::string>> find_host_with(ByteRange byte, LeaseContext& context, FileId file,
                                          Incarnation except) {
-  if (!context.session.has(Feature::clones)) co_return std::string();
   for (const Duration deadline = context.deadline(wait_for_a_guests_end);;) {
     CO_ASSIGN(const std::string host, co_await look_for_host_with(byte, context, file, except));
     if (host.empty() || context.has_passed(deadline)) co_return host;

@@ -17,7 +17,7 @@
 
 namespace atsfs {
 
-// With Feature::clones. No snapshot has these epochs. The first is for a guest that has arrived and
+// No snapshot has these epochs. The first is for a guest that has arrived and
 // has yet to run, or has let go of a socket's image and may go on.
 inline constexpr ByteRange arrival_byte = snapshot_byte(UINT32_MAX);
 // Beside the guest that holds the file, its host has another that could be migrated with it.

@@ -80,8 +80,8 @@ std::optional<Ruling> Lease::rule_on_bid(const LeaseRecord& lease, const Claiman
   const GuestState guest = claimant.bid->as_shown_to(lease);
   Holder holder = Holder::nobody;
   if (lease.writer != session_.self() && is_being_written(lease, context_.registry)) {
-    const bool may_ask = is_of_the_latest_hold(guest.credential, lease) && !lease.is_locked &&
-                         !claimant.is_hurried && session_.has(Feature::handoffs);
+    const bool may_ask =
+        is_of_the_latest_hold(guest.credential, lease) && !lease.is_locked && !claimant.is_hurried;
     holder = may_ask ? Holder::its_source : Holder::other;
   }
   auto if_written_in = [&](Tenure tenure) {
@@ -152,14 +152,13 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, const Claimant& claimant) 
   const Incarnation self = session_.self();
   if (purpose == Purpose::read) {
     next.readers[self.slot.value] = reader_mark(self.number);
-    if (next.last_holder != host_tag() && session_.has(Feature::handoffs)) {
+    if (next.last_holder != host_tag()) {
       next.last_sharing = {host_tag(), next.last_sharing.count + 1};
     }
     return;
   }
   if (!standing_.writer) ++next.tenure;
-  next.is_abandoned =
-      purpose == Purpose::tidy && session_.has(Feature::handoffs) && is_unreleased(next);
+  next.is_abandoned = purpose == Purpose::tidy && is_unreleased(next);
   next.writer = self;
   next.background = purpose == Purpose::tidy;
   next.is_locked = purpose == Purpose::lock;
@@ -167,7 +166,7 @@ void Lease::enter(LeaseRecord& next, Purpose purpose, const Claimant& claimant) 
   const bool is_source = next.last_holder == host_tag();
   note_hold(next);
   if (claimant.bid) {
-    make_latest(next, session_.has(Feature::tickets) ? claimant.bid->guest.drawn : Ticket{});
+    make_latest(next, claimant.bid->guest.drawn);
   } else if (next.ticket != claimant.kept) {
     make_latest(next, {});
   }

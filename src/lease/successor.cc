@@ -60,7 +60,6 @@ void name_successor(LeaseRecord& lease, Incarnation successor, bool is_name_only
   // The minute also runs from now, since the writer may not live to release.
   keep_for_successor(lease, guard("name_holds_from_the_handoff") ? successor_wait : 0s, context);
   lease.awaits_release = !lease.background && !context.registry.has_ended(lease.writer);
-  if (!context.session.has(Feature::handoffs)) return;
   lease.handoffs += !is_repeated;
   lease.is_name_only = is_name_only;
   lease.was_free_when_named = is_name_only && !lease.awaits_release;
@@ -81,7 +80,7 @@ void keep_for_successor(LeaseRecord& lease, Duration wait, const LeaseContext& c
   const uint64_t beats = is_its_own ? peer.record.beats : 0;
   const Duration interval = context.session.beat_interval();
   lease.successor_deadline = std::max<uint64_t>(lease.successor_deadline, beats + wait / interval);
-  if (!is_its_own || !context.session.has(Feature::tickets)) return;
+  if (!is_its_own) return;
   // Its last heartbeat is older than the name, by a whole stall if there has been one.
   const Duration age = context.session.runtime().now() - peer.changed_at + 2 * interval;
   const Duration left = int64_t(lease.successor_deadline - beats) * interval;
@@ -100,8 +99,7 @@ void forget_successor(LeaseRecord& lease) {
 
 // A source that goes on in the same tenure may not tell us, so this ends its targets' pairs.
 void cancel_successor(LeaseRecord& lease, const LeaseContext& context) {
-  lease.handoffs += lease.awaits_release && context.session.has(Feature::handoffs) &&
-                    context.registry.is_answering(lease.writer);
+  lease.handoffs += lease.awaits_release && context.registry.is_answering(lease.writer);
   forget_successor(lease);
 }
 

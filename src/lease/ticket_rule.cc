@@ -63,20 +63,6 @@ void put_first(LeaseRecord& lease, Ticket ticket, bool is_shared) {
   lease.shared = uint8_t((lease.shared << 1 | is_shared) & ((1 << lease.good.size()) - 1));
 }
 
-bool has_the_same_handoffs(const Credential& pair, const LeaseRecord& lease) {
-  return pair.handoffs == lease.handoffs || !guard("pair_needs_the_same_handoffs");
-}
-
-Proof proof_of_pair(const Credential& pair, const LeaseRecord& lease, Tenure written_in,
-                    bool is_heard) {
-  const bool is_written = written_in > pair.tenure && guard("pair_needs_no_later_writer");
-  if (!is_heard || is_written) return Proof::bad;
-  if (pair.handoffs != Credential::any_handoffs)
-    return has_the_same_handoffs(pair, lease) ? Proof::heard : Proof::bad;
-  // A tenure outlasts a guest's hold only if another user has had the file all along.
-  return pair.tenure == lease.tenure ? Proof::shared : Proof::heard;
-}
-
 }  // namespace
 
 Ruling rule_on(Proof proof, Holder holder) {
@@ -113,8 +99,6 @@ Proof proof_of(const GuestState& guest, const LeaseRecord& lease, Tenure written
   if (shown.is_missing()) return Proof::missing;
 
   const bool is_heard = shown.is_heard && shown.history == history;
-  if (shown.kind == Credential::Kind::pair)
-    return proof_of_pair(shown, lease, written_in, is_heard);
   if (is_good(shown.ticket, lease, written_in) && is_shared(shown.ticket, lease))
     return Proof::shared;  // even if its plain form comes first
   for (const Ticket listed : lease.good) {
@@ -128,8 +112,6 @@ Proof proof_of(const GuestState& guest, const LeaseRecord& lease, Tenure written
 }
 
 bool is_of_the_latest_hold(const Credential& credential, const LeaseRecord& lease) {
-  if (credential.kind == Credential::Kind::pair)
-    return credential.tenure == lease.last_held_in && has_the_same_handoffs(credential, lease);
   return stands_for(credential, lease.ticket);
 }
 

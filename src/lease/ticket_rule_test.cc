@@ -75,12 +75,7 @@ TEST(TicketRule, WhatEachCredentialProves) {
       {without_a_ring(latest.value - 256), bad, bad},
       {without_a_ring(latest.value + 1), bad, bad},
       {without_a_ring(entered.value - 2), good, bad},
-      {pair(5, 3), heard, heard},
-      {pair(4, 3), heard, bad},
-      {pair(5, 2), bad, bad},
-      {vouched(pair(5, 3), history + 1), bad, bad},
-      {pair(4, Credential::any_handoffs), heard, bad},
-      {pair(5, Credential::any_handoffs), shared, shared},
+      {pair(5, 3), bad, bad},
   };
   for (const auto& [shown, if_unwritten, if_written] : rows) {
     EXPECT_EQ(proof_of({shown}, some_lease(), {4}, history), if_unwritten) << to_string(shown);

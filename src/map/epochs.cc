@@ -140,7 +140,6 @@ Task<Status> Epochs::outdate_views() { return atsfs::outdate_views(commons_.sess
 Task<Status> Epochs::write(SnapshotTable next) {
   ATSFS_ASSERT(root_.has_table && !turn_.is_free() &&
                (is_settled_ || next == table_ || next == in_doubt_));
-  if (!commons_.session.has(Feature::clones) && table_.past.empty()) next.past.clear();
   next.trim_past();
   next.epoch = std::max(next.epoch, current());
   Status status = co_await write_copies(next);

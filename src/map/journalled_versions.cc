@@ -1,4 +1,4 @@
-// The steps of a JournalledMap that need Feature::snapshots.
+// The steps of a JournalledMap for files that have snapshots.
 #include "base/hooks.h"
 #include "map/origin.h"
 #include "map/snapshots.h"
@@ -97,9 +97,6 @@ Versions JournalledMap::loaded_versions(LogicalBlock logical) {
 }
 
 Task<Status> JournalledMap::add_index_blocks(SpaceScout* scout) {
-  if (!root().has_index() && !context_.session.has(Feature::snapshots)) {
-    co_return fail(Code::unsupported, "this volume has no snapshots; run 'atsfs upgrade'");
-  }
   const Duration deadline = context_.deadline(context_.session.patience());
   while (!root().has_index()) {
     CO_TRY(co_await prepare_step());

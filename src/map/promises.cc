@@ -12,7 +12,6 @@ constexpr uint32_t owns_hurried_after_a_wait = 256;
 }  // namespace
 
 bool Promises::try_to_open(uint64_t bytes) {
-  if (!session_.has(Feature::early_answer)) return false;
   // A page that was never written must read the same each time, or no replay could judge it.
   const DeviceInfo& lun = session_.device().info();
   if (lun.is_thin && !lun.zeroing_unmaps() && guard("promise_needs_steady_sectors")) return false;

@@ -53,7 +53,6 @@ Copyist::Gist Copyist::gist_of(FileIndex index) const {
   // A deleted file stays for as long as it has clones.
   if (!inode->record.linked && !recollection_.has_a_map(session_.geometry().lease(index)))
     return gist;
-  if (recollection_.lacks_rights(session_.geometry().inode(index))) return gist;
   Stamped<InodeRecord> timeless = *inode;
   InodeRecord& record = timeless.record;
   if (!record.is_time_set()) record.modified = record.modified_basis = {};
@@ -71,23 +70,15 @@ bool Copyist::is_in_scope(FileIndex index) const {
   return scope_ >= (index == root_directory.index ? Scope::all : Scope::all_but_the_root);
 }
 
-// For a file that this host has not seen since it heard of the upgrade.
-Task<> Copyist::read_and_copy(FileIndex index) {
-  Claim<InodeRecord> inode(session_, session_.geometry().inode(index), Lane::background);
-  if (co_await inode.load()) co_await try_to_copy(index);
-}
-
 Task<> Copyist::catch_up() {
   const auto permit = co_await one_at_a_time_.acquire();
-  if (!session_.has(Feature::dated_rights) || !guard("records_are_copied_to_the_lun")) co_return;
+  if (!guard("records_are_copied_to_the_lun")) co_return;
   TaskGroup group(session_.runtime());
   for (const FileIndex index : std::exchange(due_, {})) {
     co_await group.wait_until_fewer_than(files_at_once);
     const auto copied = copied_.find(index);
     if (!is_in_scope(index)) {
       due_.insert(index);
-    } else if (recollection_.lacks_rights(session_.geometry().inode(index))) {
-      group.spawn(read_and_copy(index));
     } else if (gist_of(index) != (copied == copied_.end() ? Gist{} : copied->second)) {
       group.spawn(try_to_copy(index));
     }

@@ -45,7 +45,6 @@ class Copyist {
   };
 
   bool is_in_scope(FileIndex index) const;
-  Task<> read_and_copy(FileIndex index);
   Gist gist_of(FileIndex index) const;
   Task<> try_to_copy(FileIndex index);
   Task<Status> copy(FileIndex index, Gist gist, Lane lane);

@@ -92,8 +92,7 @@ bool Mender::is_on() const { return session_.damage_watch() && may_peers_mend();
 
 // Once this host has gone, if it does not mend.
 bool Mender::may_peers_mend() const {
-  return session_.self() && session_.has(Feature::mending) &&
-         session_.fencing().keeps_a_reservation();
+  return session_.self() && session_.fencing().keeps_a_reservation();
 }
 
 void Mender::start() {
@@ -200,14 +199,13 @@ Task<> Mender::keep_copies() {
 }
 
 Task<> Mender::leave_copies() {
-  if (!is_on() || !session_.has(Feature::dated_rights)) co_return;
+  if (!is_on()) co_return;
   if (copyist_.scope() != Copyist::Scope::all) (void)co_await copy_all_unless_done();
   co_await copyist_.catch_up();
 }
 
 Task<> Mender::leave_copy_of(FileId file) {
-  if (!is_on() || !session_.has(Feature::dated_rights) || !guard("answer_waits_for_its_copy"))
-    co_return;
+  if (!is_on() || !guard("answer_waits_for_its_copy")) co_return;
   if (copyist_.scope() == Copyist::Scope::nothing) (void)co_await look_for_the_last_copy();
   co_await copyist_.copy_now(file.index);
 }
@@ -220,7 +218,7 @@ bool Mender::are_notes_lost(FileId file) const {
 }
 
 Task<Status> Mender::require_sound_notes(FileId file) {
-  if (!is_on() || !session_.has(Feature::dated_rights)) co_return ok();
+  if (!is_on()) co_return ok();
   const Geometry& geometry = session_.geometry();
   const Sector first = geometry.xattrs(file.index);
   Bytes notes(xattr_sectors_per_file * sector_bytes);
@@ -231,9 +229,7 @@ Task<Status> Mender::require_sound_notes(FileId file) {
 }
 
 Task<Status> Mender::leave_copy_of_lease(FileId file) {
-  if (!may_peers_mend() || !session_.has(Feature::dated_rights) ||
-      !guard("answer_waits_for_its_copy"))
-    co_return ok();
+  if (!may_peers_mend() || !guard("answer_waits_for_its_copy")) co_return ok();
   if (!is_on()) {
     if (!guard("every_host_copies_a_handoff")) co_return ok();
     co_return co_await copyist_.read_and_copy_lease(file);
@@ -258,17 +254,10 @@ Task<Status> Mender::look_for_the_last_copy() {
   co_return ok();
 }
 
-// A host that has not heard of the upgrade changes rights with no date, so a copy could be outdated
-// with nothing to show it.
+// A converted volume has no copies yet.
 Task<Status> Mender::copy_all_unless_done() {
   CO_TRY(co_await look_for_the_last_copy());
-  auto has_not_heard = [&](const Peer& peer) {
-    return peer.slot != session_.self().slot && !peer.record.is_reusable() &&
-           !peer.record.features_in_use.has(Feature::dated_rights);
-  };
-  if (copyist_.scope() == Copyist::Scope::all ||
-      std::ranges::any_of(context_.registry.peers(), has_not_heard))
-    co_return ok();
+  if (copyist_.scope() == Copyist::Scope::all) co_return ok();
   copyist_.widen_to(Copyist::Scope::all_but_the_root);
   const Geometry& geometry = session_.geometry();
   const std::vector<Extent> pieces = pieces_of_tables(geometry);
@@ -485,9 +474,8 @@ Task<Status> Mender::make_readable(const check::Reader& reader, const TablePage&
 Task<Result<std::vector<std::string>>> Mender::mend_all() {
   if (!session_.damage_watch()) co_return fail(Code::unsupported, "this host has --no-mending");
   if (!is_on()) {
-    co_return fail(Code::unsupported, "hosts cannot mend this volume while they run: {}",
-                   session_.has(Feature::mending) ? "it has timed fencing"
-                                                  : "'atsfs upgrade' switches that on");
+    co_return fail(Code::unsupported,
+                   "hosts cannot mend this volume while they run: it has timed fencing");
   }
   const Geometry& geometry = session_.geometry();
   std::vector<Extent> pieces = pieces_of_tables(geometry);

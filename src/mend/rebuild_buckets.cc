@@ -111,7 +111,6 @@ Task<Result<std::set<Incarnation>>> find_lives_with_no_event(Job job,
 
 // A host that was taken over cannot answer, and its guests may need any of the file's snapshots.
 Task<Result<LockRecord>> with_holds_of_absent_hosts(Job job, FileIndex index, LockRecord locks) {
-  if (!job.reader.superblock().features.has(Feature::clones)) co_return locks;
   CO_ASSIGN(const auto root,
             co_await check::read_root(job.reader, {index, locks.generation}, false, {}));
   if (!root.page.has_table) co_return locks;

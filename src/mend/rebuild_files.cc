@@ -158,8 +158,7 @@ Task<Status> rebuild_lease(Job job, const FileEvidence& evidence, const Notes& n
   // The inode of a protected file is copied only after its date.
   const bool has_lost_its_date =
       protected_since == 0 && notes.latest(NoteKind::copy_of_inode, lease.generation).version != 0;
-  const bool was_unprotected = job.reader.superblock().features.has(Feature::dated_rights) &&
-                               (was_written || has_lost_its_date);
+  const bool was_unprotected = was_written || has_lost_its_date;
   const bool is_remembered =
       known.record.is_protected && known.record.generation == lease.generation && !was_unprotected;
   lease.is_protected =
@@ -168,11 +167,9 @@ Task<Status> rebuild_lease(Job job, const FileEvidence& evidence, const Notes& n
   if (lease.awaits_release && !lease.writer) keep_for_successor(lease, successor_wait, job.context);
   // A host that has gone since may have protected it, or have handed it off. A handoff that is
   // known keeps third hosts out by itself, and its guest must go on.
-  const Features features = job.reader.superblock().features;
   const bool is_an_image = inode && inode->linked && inode->kind == FileKind::regular;
   const bool is_unknown = is_an_image && lease.in_use && !is_being_written && !lease.is_protected &&
-                          !successor_of(lease, job.context) && features.has(Feature::policies) &&
-                          (!features.has(Feature::dated_rights) || notes.crowd_out(lease)) &&
+                          !successor_of(lease, job.context) && notes.crowd_out(lease) &&
                           guard("unknown_lease_admits_no_writer");
   lease.is_protected |= is_unknown;
   const uint64_t version = std::max(
@@ -195,8 +192,7 @@ Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::N
   const Sector its_lease = geometry.lease(index), its_inode = geometry.inode(index);
   CO_ASSIGN(FileEvidence evidence, co_await read_evidence(job.reader, index));
   CO_ASSIGN(const Notes notes, co_await Notes::read(job.reader, index));
-  const bool has_notes = job.reader.superblock().features.has(Feature::dated_rights);
-  if (has_notes && !notes.are_whole()) co_return fail(more_is_damaged());
+  if (!notes.are_whole()) co_return fail(more_is_damaged());
   const Stamped<LeaseRecord> held = drafts.at<LeaseRecord>(its_lease);
   if (!drafts.has(its_lease)) {
     CO_ASSIGN(const auto lease,
@@ -218,7 +214,7 @@ Task<Status> rebuild_file(Job job, FileIndex index, const std::optional<check::N
     CO_ASSIGN(evidence.entries, entries_for(*names, index));
     inode = inode_after(evidence, geometry);
     const FileNote date = notes.latest(NoteKind::date_of_rights, copy.record.generation);
-    const bool is_latest = has_notes && date.version <= copy.stamp.version;
+    const bool is_latest = date.version <= copy.stamp.version;
     if (inode && inode->linked && !is_latest) {
       inode->ownership = only_for_root(inode->kind);
       job.losses.push_back(fmt::format(
@@ -247,8 +243,7 @@ Task<Result<bool>> can_rebuild_inode(const check::Reader& reader, const check::N
   CO_ASSIGN(FileEvidence evidence, co_await read_evidence(reader, index));
   CO_ASSIGN(evidence.entries, entries_for(names, index));
   CO_ASSIGN(const Notes notes, co_await Notes::read(reader, index));
-  if (!notes.are_whole() && reader.superblock().features.has(Feature::dated_rights))
-    co_return fail(more_is_damaged());
+  if (!notes.are_whole()) co_return fail(more_is_damaged());
   const auto noted = inode_in(notes.latest(NoteKind::copy_of_inode), reader.geometry());
   if (noted && (!copy || noted->stamp.version > copy->stamp.version)) copy = noted;
   if (copy) evidence.copy = copy->record;

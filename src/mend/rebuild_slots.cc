@@ -114,7 +114,7 @@ Task<Status> rebuild_slots(Job job) {
     // It could not have been mounted otherwise, and a host that seems to lack one keeps others out.
     if (!next.is_reusable() && guard("unknown_host_knew_the_features"))
       next.known_features = next.known_features | job.session().features();
-    next.is_forgotten |= next.name.empty() && job.session().has(Feature::policies);
+    next.is_forgotten |= next.name.empty();
     verdicts[slot] = next;
   }
   // If it cannot be counted, the slots matter more, and it is left to recount_used_space().

@@ -20,7 +20,6 @@ Task<Result<bool>> is_in_use(const check::Reader& reader, Sector address) {
 Task<Result<XattrRecord>> emptied(Job job, Sector address) {
   const FileIndex file = file_of(job.geometry(), address);
   XattrRecord record = in_place_of_lost_xattrs(job.geometry(), address);
-  if (!job.reader.superblock().features.has(Feature::dated_rights)) co_return record;
   CO_ASSIGN(const auto inode,
             co_await read_record<InodeRecord>(job.reader, job.geometry().inode(file)));
   if (!inode) co_return fail(more_is_damaged());

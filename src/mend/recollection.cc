@@ -131,11 +131,6 @@ void Recollection::note_copy(Sector address, std::span<const uint8_t> bytes) {
     auto inode = decode<InodeRecord>(bytes, geometry, address);
     if (!inode || inode->stamp.version == 0) return;
     if (inode->stamp.version < inodes_[address].stamp.version) return;
-    without_rights_.erase(address);
-    if (!session_.has(Feature::dated_rights)) {  // nothing would show a later change
-      inode->record.ownership = only_for_root(inode->record.kind);
-      without_rights_.insert(address);
-    }
     inodes_[address] = std::move(*inode);
     return;
   }

@@ -41,7 +41,6 @@ class Recollection {
   }
   const Stamped<InodeRecord>* inode(Sector address) const;
   // That copy was read before rights had dates, and so has those of root alone.
-  bool lacks_rights(Sector address) const { return without_rights_.contains(address); }
   // That lease was last seen in use, and with a root page.
   bool has_a_map(Sector address) const { return with_maps_.contains(address); }
   // These two have no holders, and `is_abandoned` if a writer had yet to release.
@@ -66,7 +65,7 @@ class Recollection {
   const HostSession& session_;
   std::map<Sector, Entry> claims_;  // held, or with a command on its way
   std::map<Sector, Stamped<InodeRecord>> inodes_;
-  std::set<Sector> without_rights_, with_maps_;
+  std::set<Sector> with_maps_;
   std::map<Sector, Stamped<LeaseRecord>> leases_, releases_;
 };
 

@@ -45,7 +45,7 @@ const Peer* RollCall::leader() const {
 Task<> RollCall::answer_calls() {
   while (co_await session_.wait(wake_)) {
     const Peer* caller = leader();
-    if (!caller || !session_.self() || !session_.has(Feature::mending)) continue;
+    if (!caller || !session_.self()) continue;
     const MendingCall call = caller->record.bulletin.call;
     if (heartbeat_.bulletin().answer.number == call.number) continue;
     const Result<MendingAnswer> given = co_await answer(call);

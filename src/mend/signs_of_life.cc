@@ -23,8 +23,7 @@ bool are_two_of_a_page_silent(const Geometry& geometry, const Registry& registry
 }  // namespace
 
 Task<> give_sign_of_life_if_due(HostSession& session, const Registry& registry) {
-  if (!session.has(Feature::status_pages) || !registry.is_janitor() ||
-      session.self().slot.value >= session.geometry().host_slots ||
+  if (!registry.is_janitor() || session.self().slot.value >= session.geometry().host_slots ||
       !are_two_of_a_page_silent(session.geometry(), registry) ||
       !guard("janitor_gives_signs_of_life")) {
     co_return;
@@ -35,7 +34,6 @@ Task<> give_sign_of_life_if_due(HostSession& session, const Registry& registry) 
 }
 
 Task<> LifeWatch::look() {
-  if (!session_.has(Feature::status_pages)) co_return;
   const Geometry& geometry = session_.geometry();
   const auto table =
       co_await session_.read_table(status_page_table, geometry.host_slots, Lane::control);

@@ -24,7 +24,7 @@ SlotRecord slot_after(const SlotEvidence& evidence) {
     const bool may_be_fenced =
         slot.state == SlotState::recovered || (!is_free && slot.initiator != 0);
     // One that was never used must not pass for is_lost().
-    if (is_free && last == 0) slot.features_in_use = Features::of(Feature::initiator_names);
+    if (is_free && last == 0) slot.features_in_use = Features::of_the_format();
     slot.state = may_be_fenced ? SlotState::recovered : SlotState::left;
     slot.number += unseen_lives;
     slot.sweep_due = true;

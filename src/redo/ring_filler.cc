@@ -11,7 +11,6 @@ constexpr Duration look_interval = 100ms, pause_between_steps = 4s;
 
 struct RingFiller {
   Task<Status> run() {
-    while (!session.has(Feature::filled_journals)) CO_TRY(co_await heartbeat.next_tick());
     for (Instant due = session.runtime().now(); next() < lap_end;) {
       if (next() >= journal.first_unsent() + least_lead && session.runtime().now() < due) {
         CO_TRY(co_await session.sleep(look_interval));

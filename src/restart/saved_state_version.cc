@@ -5,4 +5,4 @@
 const uint32_t atsfs::saved_state_version = 20;
 // Raising this makes operators empty each host to upgrade it. That test demands it if a field has
 // moved, but cannot see one change its meaning.
-const uint32_t atsfs::oldest_readable_version = 16;
+const uint32_t atsfs::oldest_readable_version = 18;

@@ -80,7 +80,7 @@ Task<Status> Regions::release(RegionPointer region, Lane lane) {
 void Regions::offer(RegionIndex index) {
   const bool is_worth_it = session_.geometry().regions > regions_in_a_glance &&
                            is_any_peer_hungry(registry_, session_.self());
-  if (!is_worth_it || !session_.has(Feature::snapshots) || !guard("regions_are_offered")) return;
+  if (!is_worth_it || !guard("regions_are_offered")) return;
   auto& offered = heartbeat_.bulletin().offered;
   std::shift_right(offered.begin(), offered.end(), 1);
   offered[0] = index.value + 1;

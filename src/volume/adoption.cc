@@ -26,7 +26,7 @@ Task<Status> pass_lease(ImageContext& context, FileId file, Incarnation from, In
     const bool writes = next.writer == from && !next.background && guard("writer_is_adopted");
     const bool reads = have_marks && next.readers[from.slot.value] == reader_mark(from.number) &&
                        guard("reader_is_adopted");
-    const bool is_named = next.successor == from && guard("handoff_name_is_adopted");
+    const bool is_named = next.successor == from;
     if (writes) next.writer = to;
     if (writes) ++next.reuse_count;  // the scrub that follows may finish a truncate
     if (reads) {

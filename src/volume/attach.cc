@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/hooks.h"
 #include "claim/fencing.h"
 #include "claim/settings_note.h"
 #include "device/hosts_key.h"
@@ -27,8 +28,7 @@ bool may_stand_in(const VolumeDescription& copy, const VolumeOutline& last) {
 
 // The copy is rolled forward: see mend/rebuild_superblock.cc.
 Task<Result<bool>> is_mended_by_hosts(Device& device, const VolumeDescription& copy) {
-  if (!copy.superblock.features.has(Feature::mending) || copy.superblock.timed_fencing)
-    co_return false;
+  if (!copy.superblock.features.has_the_format() || copy.superblock.timed_fencing) co_return false;
   CO_ASSIGN(const SettingsNote note, co_await read_settings_note(device, copy.geometry));
   co_return !note.later || note.later->deadlines() == copy.superblock.deadlines();
 }
@@ -90,7 +90,7 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vec
 }
 
 Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation,
-                                       VolumeOutline last, bool mends) {
+                                       VolumeOutline last, bool mends, bool converts) {
   CO_ASSIGN(bool registered, co_await register_if_reserved(device, key));
   // With no reservation, sector 0 may be that of whatever the LUN has been given to.
   CO_ASSIGN(VolumeDescription volume, co_await read_description(device, last, mends && registered));
@@ -98,6 +98,11 @@ Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_res
     spdlog::warn("the superblock is damaged, so this host uses its copy; see 'atsfs check'");
   }
   CO_TRY(require_no_repair(volume.superblock));
+  if (!converts && !volume.superblock.features.has_the_format() &&
+      guard("mount_refuses_an_older_format")) {
+    CO_TRY(co_await require_latest_settings(device, volume.geometry));  // it may only seem older
+    CO_TRY(require_the_format(volume.superblock.features));
+  }
   device.trust_preemption_on(volume.superblock.drains_on);
   device.share_resets_at(reset_board_address);
   CO_TRY(

@@ -24,6 +24,7 @@ Task<Result<bool>> register_if_reserved(Device& device, Key key, Result<std::vec
 // For a host: the volume, with `key` registered under a standing reservation unless the volume has
 // timed fencing. Nothing is written to the medium.
 Task<Result<VolumeDescription>> attach(Device& device, Key key, bool restore_reservation,
-                                       VolumeOutline last = {}, bool mends = false);
+                                       VolumeOutline last = {}, bool mends = false,
+                                       bool converts = false);
 
 }  // namespace atsfs

@@ -17,12 +17,6 @@ struct SeenRow : SnapshotRow {
   CloneOrigin images_origin;
 };
 
-Task<Status> require_the_feature(HostSession& session) {
-  if (!session.has(Feature::clones)) CO_TRY(co_await session.reread_superblock());
-  if (session.has(Feature::clones)) co_return ok();
-  co_return fail(Code::unsupported, "this volume has no clones; run 'atsfs upgrade'");
-}
-
 class Cloning {
  public:
   Cloning(Snapshots& snapshots, Directories& directories, CloneOrder order)
@@ -31,7 +25,6 @@ class Cloning {
   Task<Result<FileId>> run() {
     CO_TRY(check_snapshot_name(order_.snapshot));
     CO_TRY(check_name(order_.name));
-    CO_TRY(co_await require_the_feature(session_));
     CO_TRY(co_await check_name_is_free());
     CO_ASSIGN(const SeenRow row, co_await look());
     CO_TRY(co_await check_depth(row.images_origin));

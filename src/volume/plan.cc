@@ -87,8 +87,8 @@ Result<VolumeDescription> plan_volume(Runtime& runtime, const FormatOptions& opt
                             .label = options.label},
                            Geometry(runtime.random(), shape)};
   volume.superblock.set_deadlines(options.deadlines());
-  if (options.features.has(Feature::initiator_names))
-    volume.superblock.reserved.back() = names_were_always_recorded;
+
+  volume.superblock.reserved.back() = names_were_always_recorded;
   if (!volume.superblock.is_valid(volume.geometry)) {
     return fail(Code::invalid,
                 "the I/O delay must be at most a day, and the label at most {} bytes",

@@ -10,21 +10,12 @@
 #include "names/note_dates.h"
 
 namespace atsfs {
-namespace {
-
-Status require_policies(const HostSession& session) {
-  if (session.has(Feature::policies)) return ok();
-  return fail(Code::unsupported, "older hosts would ignore that; run 'atsfs upgrade' first");
-}
-
-}  // namespace
 
 Task<Status> set_protection(HostSession& session, Registry& registry, FileId file, bool on) {
-  if (on) CO_TRY(require_policies(session));
   CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
   CO_TRY(co_await registry.refresh(records.lease.writer));
   Claim<LeaseRecord> lease(session, session.geometry().lease(file.index));
-  const bool has_dates = session.has(Feature::dated_rights) && guard("protection_is_dated");
+  const bool has_dates = guard("protection_is_dated");
   uint64_t dated = 0;
   bool needs_date = false;
   auto decide = [&](LeaseRecord& next) -> Result<Decision> {
@@ -65,7 +56,6 @@ Task<Status> announce_policy(HostSession& session, FileAttributes& attributes, F
   if (name != quota_xattr && name != caps_xattr) co_return ok();
   CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
   if (records.inode.kind != FileKind::directory) co_return ok();
-  CO_TRY(require_policies(session));
   const bool is_the_roots_quota = file == root_directory && name == quota_xattr;
   CO_TRY(co_await add_policy_marks(
       session, mark_of_any_policy | (is_the_roots_quota ? mark_of_the_roots_quota : 0)));
@@ -75,7 +65,6 @@ Task<Status> announce_policy(HostSession& session, FileAttributes& attributes, F
 }
 
 Task<Status> forget_host(HostSession& session, Registry& registry, std::string name) {
-  CO_TRY(require_policies(session));
   CO_TRY(co_await registry.refresh());
   std::vector<std::pair<Sector, uint32_t>> lives;  // where each is recorded, and its number
   for (const Peer& peer : registry.peers()) {

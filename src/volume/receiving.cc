@@ -68,9 +68,8 @@ class Receiver {
     CO_ASSIGN(const SnapshotTable table,
               co_await read_snapshot_table(context_.session, order_.image));
     const Status status = co_await go_on_from(table);
-    const bool may_have_forgotten = !context_.session.has(Feature::clones) ||
-                                    table.past.size() == max_past_requests ||
-                                    !table.fits(room_for_the_past);
+    const bool may_have_forgotten =
+        table.past.size() == max_past_requests || !table.fits(room_for_the_past);
     const bool may_have_been_made =
         order_.is_repeated && (may_have_forgotten || table.find_past(order_.request));
     if (status || !may_have_been_made || met_a_dry_pool(status)) co_return status;

@@ -35,7 +35,6 @@ Status check_is_unused(Image& image, const User& except) {
 
 // It comes last, so a rollback that is cut off admits nobody.
 Task<Status> admit_saved_memory(Image& image, SnapshotIdentity snapshot) {
-  if (!image.context().session.has(Feature::tickets)) co_return ok();
   LeaseHolder& holder = image.lease_holder();
   co_return co_await holder.amend_tickets([&](LeaseRecord& next) {
     enter_ticket(next, ticket_of(snapshot), false, holder.written_in());

@@ -169,7 +169,6 @@ Task<Status> SnapshotMail::await_answer(const SnapshotRequest& request, Duration
 
 Task<> SnapshotMail::heed_notices() {
   while (co_await context_.heartbeat.next_tick() && !context_.closing) {
-    if (!session_.has(Feature::snapshots)) continue;
     std::erase_if(unanswered_,
                   [&](const auto& each) { return !images_.all().contains(each.first); });
     for (const auto& [file, image] : images_.all()) {

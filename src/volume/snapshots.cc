@@ -26,14 +26,6 @@ Status check_targets(const std::vector<FileId>& targets) {
               Snapshots::max_targets);
 }
 
-Task<Status> require_the_feature(HostSession& session) {
-  if (!session.has(Feature::snapshots)) CO_TRY(co_await session.reread_superblock());
-  if (session.has(Feature::snapshots)) co_return ok();
-  co_return fail(
-      Code::unsupported,
-      "this volume has no snapshots, and no commands for other hosts; run 'atsfs upgrade'");
-}
-
 Task<Status> require_a_file(HostSession& session, FileId file) {
   CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
   co_return records.inode.kind == FileKind::regular ? ok()
@@ -87,7 +79,6 @@ Task<Result<SnapshotRequest>> Snapshots::Parts::new_request(Operation operation,
                                                             std::string name, SnapshotCall call) {
   CO_TRY(check_targets(targets));
   CO_TRY(check_snapshot_name(name));
-  CO_TRY(co_await require_the_feature(session));
   if (call.request == RequestId{}) call.request = {session.runtime().random() | 1};
   co_return SnapshotRequest{.id = call.request,
                             .operation = operation,
@@ -140,8 +131,6 @@ Task<Reply> Snapshots::Parts::try_once(SnapshotRequest request, Duration began, 
     is_final = context.has_passed(began + wait_for_one_holder);  // a reader may be in the way
     co_return {co_await worker.resize(request)};
   }
-  if (const Status has_mail = co_await require_the_feature(session); !has_mail)
-    co_return {has_mail};
 
   const Member& mailbox = holders->front();
   std::erase(request.files, mailbox.file);
@@ -229,9 +218,7 @@ Task<Status> Snapshots::Parts::aim_in(FileId file, const std::optional<std::stri
 
 Task<Status> Snapshots::Parts::remove(const Aim& aim, const SnapshotCall& call) {
   CO_TRY(co_await require_a_file(session, aim.snapshot.file));
-  if (!session.has(Feature::clones)) CO_TRY(co_await session.reread_superblock());
-  const LockTables tables = session.has(Feature::clones) ? call.lock_tables : nullptr;
-  CommandLocks held(locks, tables, images.get(aim.snapshot.file));
+  CommandLocks held(locks, call.lock_tables, images.get(aim.snapshot.file));
   const Status status = co_await remove_locked(aim, call, held);
   co_await held.release();
   co_return status;
@@ -309,7 +296,6 @@ Task<Result<std::vector<Aim>>> Snapshots::aim_at_all(std::vector<FileId> targets
 }
 
 Task<Result<Aim>> Snapshots::aim_at(FileId file, std::string name) {
-  CO_TRY(co_await require_the_feature(parts_->session));
   CO_TRY(co_await require_a_file(parts_->session, file));
   CO_ASSIGN(const std::vector<Aim> aims, co_await aim_at_all({file}, name));
   if (aims.empty()) co_return fail(no_such_snapshot(name));

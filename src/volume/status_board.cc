@@ -16,7 +16,7 @@ Task<Status> replace(Claim<R>& claim, R record) {
 }  // namespace
 
 Task<Status> StatusBoard::publish(StatusPage page) {
-  ATSFS_ASSERT(is_on() && page.images.size() <= images_on_a_page);
+  ATSFS_ASSERT(page.images.size() <= images_on_a_page);
   page.host = session_.self();
   page.time = session_.runtime().wall_time();
   if (!page_) page_.emplace(session_, status_page_table + page.host.slot.value, Lane::background);
@@ -24,7 +24,7 @@ Task<Status> StatusBoard::publish(StatusPage page) {
 }
 
 Task<Status> StatusBoard::publish(FileCount count) {
-  ATSFS_ASSERT(is_on() && count.damaged.size() <= damaged_files_in_a_count);
+  ATSFS_ASSERT(count.damaged.size() <= damaged_files_in_a_count);
   count.time = session_.runtime().wall_time();
   Claim<FileCount> claim(session_, file_count_address, Lane::background);
   co_return co_await replace(claim, std::move(count));

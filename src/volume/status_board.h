@@ -10,10 +10,9 @@ class StatusBoard {
  public:
   StatusBoard(HostSession& session, Registry& registry) : session_(session), registry_(registry) {}
 
-  bool is_on() const { return session_.has(Feature::status_pages); }
-  bool is_to_count_files() const { return is_on() && registry_.is_janitor(); }
+  bool is_to_count_files() const { return registry_.is_janitor(); }
 
-  // Only while it is on, and one of each at a time. It fills in the host and the time.
+  // One of each at a time. It fills in the host and the time.
   Task<Status> publish(StatusPage page);
   Task<Status> publish(FileCount count);
 

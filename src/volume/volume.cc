@@ -154,10 +154,9 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
     co_return fail(Code::invalid, "a host name must have 1 to {} bytes", max_host_name_bytes);
   }
   const HostIdentity identity{options.host_name, options.machine_id,
-                              new_key_for(options.host_name, runtime.random()), options.version,
-                              options.upgrades};
+                              new_key_for(options.host_name, runtime.random()), options.version};
   auto description = co_await attach(device, identity.key, options.restore_reservation,
-                                     options.last_outline, options.mends);
+                                     options.last_outline, options.mends, options.converts);
   Status allowed = description ? ok() : fail(description.error());
   if (allowed) allowed = require_features(description->superblock.features, options.known_features);
   if (allowed && options.uses_the_settings_note && !description->is_from_copy) {
@@ -356,11 +355,6 @@ Task<std::optional<Refusal>> Volume::resume(std::vector<Handle*> handles, LastCh
     if (!obstacle && !handle->waking().is_free()) {
       obstacle = {handle->id(), {Code::not_ready, "it is being closed or unlocked; try again"}};
     }
-  }
-  if (!obstacle && !handles.empty() && !parts_->session.has(Feature::handoffs)) {
-    obstacle = {handles.front()->id(),
-                {Code::superseded,
-                 "this volume does not record who has read a file; 'atsfs upgrade' mends that"}};
   }
   if (obstacle) co_return obstacle;
   co_return co_await wake(parts_->membership, std::move(handles), Occasion::resume,

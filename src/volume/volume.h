@@ -50,7 +50,7 @@ struct MountOptions {
   bool uses_the_settings_note = false;  // see claim/settings_note.h; only a simulation does not
   // A file that has snapshots is neither deleted nor replaced. Only a simulation allows that.
   bool keeps_snapshots = false;
-  bool upgrades = false;  // it switches its features on as it joins, if only that gets it a slot
+  bool converts = false;  // so it may join a volume of an older format: see conversion.h
   // Only a test plays another version.
   std::string version = version_of_this_program();
   Features known_features = Features::of_this_program();

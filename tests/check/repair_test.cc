@@ -181,25 +181,6 @@ TEST(Repair, SetsAsideAFileWithNoLeaseIfABlockHasLeaked) {
   expect_fate(scene, {.fate_of_a = Damage::Fate::moved});
 }
 
-// Its takeover may have skipped a change of size, which leaves no trace.
-TEST(Repair, SetsAsideAFileWithNoLeaseIfAnOlderAtsfsCanMountTheVolume) {
-  Scene scene;
-  scene.unmount_all();
-  const Features older = Features::released() - Features::of(Feature::stale_guests);
-  for (Sector address : {superblock_address, superblock_copy_address}) {
-    scene.edit<Superblock>(address, [&](Superblock& old) { old.features = older; });
-  }
-  for (SlotIndex slot; slot.value < scene.geometry().slot_count(); ++slot) {
-    scene.edit<SlotRecord>(scene.geometry().slot(slot),
-                           [&](SlotRecord& old) { old.features_in_use = older; });
-  }
-  for (FileId file : {root_directory, scene.dir, scene.a}) {
-    scene.garble(scene.geometry().lease(file.index));
-  }
-  must(scene.repair());
-  expect_fate(scene, {.fate_of_a = Damage::Fate::moved});
-}
-
 TEST(Repair, LeavesNothingOfADeletedFileForALaterRepairToRevive) {
   Scene scene;
   scene.unmount_all();

@@ -4,16 +4,11 @@ import contextlib
 import os
 import time
 
-import pytest
 from libvirt_host import LibvirtHost
-from libvirt_site import AS_SHARED
-from test_kept_definitions import ONLY_AT_HOME, second_disk
-from test_lost_domains import Site, make_site, running
+from test_kept_definitions import second_disk
+from test_lost_domains import make_site, running
 
-from known_issues import expect, known_issue
-from mounted import MiB
-from older_programs import RELEASE_WITH_SNAPSHOTS, built_from
-from processes import ROOT, wait_until
+from processes import wait_until
 
 __all__ = ["make_site"]
 
@@ -89,25 +84,3 @@ def test_no_other_host_deletes_the_disk_of_a_paused_arrival(make_site):
             disk.unlink()
         time.sleep(1)
     assert disk.exists(), "the disk is gone"
-
-
-@pytest.mark.timeout(2400)  # it may build that release
-@known_issue("the older release notes nothing that tells its failed start from a later use of the disk")
-def test_a_domain_that_an_older_host_failed_to_start_is_left_to_a_newer(make_lab):
-    programs = built_from(RELEASE_WITH_SNAPSHOTS)
-    lab = make_lab(hosts=2, size="16G", mount_options=AS_SHARED, bin_directory=programs, stale_window="900s")
-    lab.bin_directory = None
-    lab.add_host()
-    with contextlib.ExitStack() as stack:
-        site = Site(stack, lab, False, [programs.parents[1], programs.parents[1], ROOT])
-        home, unfit, fit = site.hosts
-        for host in (home, fit):
-            host.run_inside("qemu-img", "create", "-q", "-f", "qcow2", "/var/lib/libvirt/own", "1M")
-        (unfit.own / "var/lib/libvirt/own").write_bytes(bytes(MiB))
-        site.define_and_start(home, "vm", devices=ONLY_AT_HOME)
-        lose(site, home, fit)
-        assert "qcow2" in site.vm(unfit, "recover", "h0").stdout
-        lab.wait_for_release("disk")
-        done = site.vm(fit, "recover", "h0")
-        assert running(fit) or (done.returncode == 1 and "define and start" in done.stdout), done.stdout
-        expect(running(fit), done.stdout)

@@ -18,13 +18,9 @@ def test_a_rolling_upgrade(make_lab, on_a_socket):
     lab.add_host()
 
     def wait_until_on(host):
-        name = host.host.name
-        wait_until(lambda: f'"{name}"' in host.virsh("dumpxml", "vm").replace("&quot;", '"'), "the mark", 120)
-        wait_until(lambda: any((row["path"], row["holder"]) == ("/disk", name) for row in lab.json("ls")["files"]),
+        site.wait_until_marked(host)
+        wait_until(lambda: any((row["path"], row["holder"]) == ("/disk", host.host.name) for row in lab.json("ls")["files"]),
                    "the guest to take its image", 120)
-
-    def warnings():
-        return [warning["code"] for warning in lab.json("status")["warnings"]]
 
     with contextlib.ExitStack() as stack:
         site = LibvirtSite(stack, lab, on_a_socket, trees=[programs.parents[1], ROOT, ROOT])
@@ -41,11 +37,8 @@ def test_a_rolling_upgrade(make_lab, on_a_socket):
         assert "no host holds it" in site.migrate(new, old, *TUNNEL)
         lab.atsfs("resume", new.host.mount)
 
-        assert "no_tickets" in warnings()
-        assert "atsfs upgrade" in lab.atsfs("ticket", new.host.mount / "disk", check=False).stderr
         old.host.stop()
         lab.atsfs("upgrade", new.host.mount)
-        assert "no_tickets" not in warnings()
         site.wait_until_marked(new)
         new.virsh("save", "vm", site.scratch / "saved")
         new.virsh("restore", site.scratch / "saved")

@@ -1,13 +1,18 @@
-"""The daemons of the release with snapshots are replaced under running guests, and what it stored opens whole."""
+"""The daemons of the last release are replaced under running guests, if their volume has the present format."""
 
+import signal
 import subprocess
 
 import pytest
 from bare_qemu import blockdev
 from cast import create
+from lab_host import Host
 from mounted import MiB
-from older_programs import RELEASE_WITH_SNAPSHOTS, built_from
+from older_programs import LAST_RELEASE, built_from
 from processes import program
+from stored_volumes import stored
+from test_digests import NO_DIGESTS, REFUSAL
+from test_snapshot_holds_in_doubt import delete, overlay_on_a_snapshot
 
 pytestmark = pytest.mark.timeout(2400)  # the first case builds that release
 
@@ -19,7 +24,7 @@ def first_letter(path):
 
 @pytest.mark.parametrize("front_end", ["mount", "export"])
 def test_a_guest_and_its_snapshots_outlast_the_upgrade_of_each_host(cast, front_end):
-    lab = cast.lab(bin_directory=built_from(RELEASE_WITH_SNAPSHOTS))
+    lab = cast.lab(bin_directory=built_from(LAST_RELEASE))
     holder, peer = lab.hosts
     path = create(holder.mount / "disk", size=8 * MiB)
     if front_end == "export":
@@ -49,28 +54,45 @@ def test_a_guest_and_its_snapshots_outlast_the_upgrade_of_each_host(cast, front_
     lab.check()
 
 
-def test_its_crashed_volume_and_its_streams_are_read_whole(cast, tmp_path):
-    lab = cast.lab(hosts=1, bin_directory=built_from(RELEASE_WITH_SNAPSHOTS))
+def test_a_guest_keeps_the_snapshot_beneath_its_overlay(cast):
+    lab = cast.lab(hosts=1, bin_directory=built_from(LAST_RELEASE))
     host, = lab.hosts
-    image = host.mount / "disk"
-    writer = cast.holder(image)
-    for letter, base in ("A", []), ("B", ["-i", "A"]):
-        writer.do(f"os.write(f, b'{letter}' * {MiB}); os.fsync(f)")
-        lab.atsfs("snapshot", "create", f"{image}@{letter}")
-        with open(tmp_path / letter, "wb") as stream:
-            subprocess.run([host.program, "send", *base, f"{image}@{letter}"], stdout=stream, check=True)
-    writer.do("os.pwrite(f, b'C' * 4096, 0); os.fsync(f)")
-    host.kill()
-
+    guest = cast.qemu(overlay_on_a_snapshot(lab, "base"))
+    assert guest.reads("b", 0)
     lab.bin_directory, host.program = None, program("atsfs")
+    lab.atsfs("restart", "--check", host.mount)
+    host.kill_daemon().start()
+    assert "is in use" in delete(lab, "base").stderr and guest.reads("b", 0)
+
+
+def test_a_daemon_on_a_half_upgraded_volume_is_neither_replaced_nor_converted_away(cast):
+    lab = cast.lab(hosts=1, bin_directory=built_from(LAST_RELEASE), **stored("3b9bbe59"))
+    host, = lab.hosts
+    lab.bin_directory = None
+    refused = lab.atsfs("restart", "--check", host.mount, check=False)
+    assert refused.returncode == 3 and "atsfs upgrade URL" in refused.stderr
+    assert "h0 has the volume mounted" in lab.atsfs("upgrade", lab.url, check=False).stderr
+    host.stop()
+    lab.atsfs("upgrade", lab.url)
+    with pytest.raises(RuntimeError, match="install a newer atsfs"):
+        host.start()
+
+
+@pytest.mark.parametrize("was_refused", [False, True], ids=["at_once", "after_a_way_back"])
+def test_an_older_daemon_on_a_target_with_no_digests_is_replaced_under_an_open_file(cast, was_refused):
+    lab = cast.lab(hosts=0, size="16G", san_options=NO_DIGESTS, bin_directory=built_from(LAST_RELEASE))
+    host = Host("h0", lab.url, lab.directory / "h0", ["--restart-wait", "120s"])
+    lab.hosts.append(host)
+    if was_refused:
+        with pytest.raises(RuntimeError, match=REFUSAL):
+            host.start()
+    host.program = program("atsfs", lab.bin_directory)
     host.start()
-    second = b"A" * MiB + b"B" * MiB
-    assert image.read_bytes() == b"C" * 4096 + second[4096:]
-    for letter, content in ("A", b"A" * MiB), ("B", second):
-        assert image.with_name(f"disk@{letter}").read_bytes() == content
-        if letter == "B":  # it changes the size
-            lab.atsfs("upgrade", host.mount)
-        with open(tmp_path / letter, "rb") as stream:
-            subprocess.run([host.program, "receive", host.mount / "copy"], stdin=stream, check=True)
-        assert (host.mount / "copy").read_bytes() == content
-    lab.check()
+    guest = cast.holder(host.mount / "image").do("os.pwrite(f, b'saved', 0); os.fsync(f)")
+    host.program = program("atsfs")
+    for restarts in (1, 2):
+        host.kill_daemon(signal.SIGKILL).start()
+        assert guest.ask("os.pread(f, 5, 0)") == b"saved"
+        assert host.log_text().count("a later mount will fail") == restarts
+    host.kill()  # and its keeper, which guests on sockets outlast
+    assert (host.start().mount / "image").read_bytes() == b"saved"

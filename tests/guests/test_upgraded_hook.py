@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from libvirt_site import AS_SHARED, TUNNEL
-from older_programs import RELEASE_WITH_SNAPSHOTS, built_from
+from older_programs import LAST_RELEASE, built_from
 from test_kept_definitions import wait_until_kept
 from test_lost_domains import PATIENCE, Site
 
@@ -24,7 +24,7 @@ def holders(host):
 
 @pytest.fixture
 def site(make_lab):
-    old = built_from(RELEASE_WITH_SNAPSHOTS)
+    old = built_from(LAST_RELEASE)
     lab = make_lab(hosts=0, size="16G", mount_options=AS_SHARED, grace="6s", stale_window="900s", bin_directory=old)
     installed = lab.bin_directory = lab.directory / "installed"
 

@@ -4,20 +4,11 @@ import contextlib
 from urllib.parse import urlsplit
 
 from cast import outcome
-from test_commands_late_writes import late_writes_of_a_killed_format
 from test_renumbered_groups import host_behind_a_relay
-from test_taking_a_name import Story
 
 from known_issues import expect, known_issue
-from older_programs import built_from
 
 SAVE = "os.pwrite(f, b'A' * 4096, 0); os.fsync(f)"
-
-
-@known_issue("a joiner must register as NAME:observer before it can read any record")
-def test_no_write_lands_that_an_older_versions_command_left(cast, tmp_path_factory):
-    story = Story(cast, tmp_path_factory.mktemp("site"), "initiator", older=built_from("3b9bbe59"))
-    expect(late_writes_of_a_killed_format(story, story.older) == [], "it wrote into the next volume")
 
 
 @known_issue("a test at the new port cannot show that a key there admits no session at the old")

@@ -6,9 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from backups import take
 from lab_host import device_number
-from older_programs import RELEASE_WITH_SNAPSHOTS, built_from
 from processes import program
 
 
@@ -34,24 +32,6 @@ def unanswered(host, name, *arguments):
                     client.sendall(answer)
         finally:
             real.rename(path)
-
-
-@pytest.mark.timeout(2400)  # it may build that release
-def test_a_rollback_by_an_older_daemon_is_not_repeated_by_the_next(make_lab):
-    lab = make_lab(hosts=1, size="16G", bin_directory=built_from(RELEASE_WITH_SNAPSHOTS))
-    lab.bin_directory = None
-    (host,) = lab.hosts
-    image = host.mount / "image"
-    image.write_bytes(b"first")
-    snapshot = take(image, "s")
-    lab.wait_for_release("image")
-    command, connection = unanswered(host, "snapshot-rollback", "snapshot", "rollback", snapshot)
-    with connection:
-        host.program = program("atsfs")
-        host.restart()
-        image.write_bytes(b"later")
-        lab.wait_for_release("image")
-    assert (command.wait(120), image.read_bytes()) == (1, b"later")
 
 
 @pytest.mark.parametrize("later, code", [("off", 0), ("8M", 1)])

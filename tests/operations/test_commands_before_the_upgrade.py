@@ -6,18 +6,15 @@ import subprocess
 import pytest
 from backups import atsfs, names, receive, send, take, try_receive
 from mounted import MiB
-from older_programs import RELEASE_WITH_SNAPSHOTS, built_from
+from stored_volumes import stored
 from processes import program, wait_until
 from receivers import content, two_nights
 from test_commands_once import answer_lost, settle
 
-pytestmark = pytest.mark.timeout(2400)  # it may build that release
-
 
 @pytest.fixture
 def old(make_lab):
-    lab = make_lab(hosts=0, size="16G", bin_directory=built_from(RELEASE_WITH_SNAPSHOTS))
-    lab.bin_directory = None
+    lab = make_lab(hosts=0, **stored("ed8c2640"))
     host = lab.add_host()
     (host.mount / "disk").write_bytes(bytes(MiB))
     settle(lab)

@@ -1,116 +1,162 @@
-"""A volume that the last release has filled and crashed on opens whole, and can be upgraded."""
+"""The stored volumes and streams of each release open whole, after a conversion if they need one."""
 
-import ctypes
-import errno
-import itertools
 import os
-import struct
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+import subprocess
 
 import pytest
-from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, doomed, fallocate, free_bytes, pattern
-from older_programs import LAST_RELEASE, built_from
-from processes import program, wait_until
+from backups import receive
+from processes import ROOT, program, wait_until
+from separate_machine import Machine
+from stored_volumes import FIRST, SECOND, VOLUMES, stored, stream, unsettled
 
-PAGE = 4096
-SUPERBLOCKS, FEATURES_OFFSET, ALWAYS_ON = (0, MiB), 46, 0b11111  # docs/format.md
-
-
-def switch_features_off(lab):
-    """As on a volume of a still earlier release that was never upgraded."""
-    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    checksum.restype = ctypes.c_uint64
-    lab.san.stop()
-    with open(lab.san.directory / "lun/000", "r+b") as lun:
-        for offset in SUPERBLOCKS:
-            record = bytearray(os.pread(lun.fileno(), 512, offset))
-            struct.pack_into("<I", record, FEATURES_OFFSET, ALWAYS_ON)
-            struct.pack_into("<Q", record, 0, checksum(bytes(record[8:]), ctypes.c_size_t(504)))
-            os.pwrite(lun.fileno(), record, offset)
-    lab.san.start()
+STEP = "unmount it on every host, and run 'atsfs upgrade URL'"
+SUPERBLOCK, ITS_COPY, SLOTS = "0+1", "2048+1", "128+8"  # docs/format.md
+WITH_HOOKS = ROOT / "build-hooks/bin"
 
 
-class Image:
-    """An open file, and every byte of it that was synced."""
-
-    def __init__(self, stack, host):
-        self.name, self.synced = f"{host.name}.raw", bytearray()
-        self.descriptor = stack.enter_context(doomed(host.mount / self.name))
-
-    def grows(self):
-        """By a part of one more block. False if the volume is full."""
-        block = -(-len(self.synced) // MiB)
-        offset, data = block * MiB + block * 37, pattern((self.name, block), 3 * PAGE + block)
-        try:
-            assert os.pwrite(self.descriptor, data, offset) == len(data)
-        except OSError as error:
-            assert error.errno == errno.ENOSPC
-            return False
-        os.fsync(self.descriptor)
-        self.synced += bytes(offset - len(self.synced)) + data
-        return True
-
-    def discard(self, block):
-        fallocate(self.descriptor, PUNCH_HOLE | KEEP_SIZE, block * MiB, MiB)
-        os.fsync(self.descriptor)
-        self.synced[block * MiB:(block + 1) * MiB] = bytes(MiB)
-
-    def is_in(self, path):
-        """The crash cut off a write of the first page, so each sector there may be old or new."""
-        found = path.read_bytes()
-        return found[PAGE:] == self.synced[PAGE:] and all(
-            found[at:at + 512] in (self.synced[at:at + 512], b"w" * 512) for at in range(0, PAGE, 512))
+def features_of(lab):
+    return lab.json("inspect", lab.url, "superblock")["records"][0]["fields"]["features"]["bits"]
 
 
-def fill_and_crash(lab):
-    with ExitStack() as stack, ThreadPoolExecutor() as pool:
-        images = [Image(stack, host) for host in lab.hosts]
-        for image in itertools.cycle(images):
-            if not image.grows():
-                break
-        assert sum(len(image.synced) for image in images) > 100 * MiB
-        for image in images:
-            image.discard(block=5)
-        try:
-            for host, image in zip(lab.hosts, images):
-                lab.san.fault("stall", host.name, where="inside", op="write")
-                pool.submit(os.pwrite, image.descriptor, b"w" * PAGE, 0)
-            wait_until(lambda: len({command["host"] for command in lab.san.held()}) == 2, "both hosts' writes")
-        finally:
-            for host in lab.hosts:
-                host.kill()
-    lab.san.fault("power-cut", lose="everything")
-    lab.san.clear()
-    return images
+def refusal_of_a_mount(lab):
+    with pytest.raises(RuntimeError, match="did not mount"):
+        lab.add_host("refused")
+    lab.hosts[-1].remove()
+    return lab.hosts.pop().log_tail(1)
 
 
-@pytest.mark.timeout(2400)  # the first case builds that release
-@pytest.mark.parametrize("features", [["handoffs", "stale_guests"], []], ids=["features-on", "features-off"])
-def test_a_full_volume_that_the_last_release_crashed_on_opens_whole(make_lab, features):
-    lab = make_lab(hosts=2, size="128M", grace="10m", stale_window="10m", bin_directory=built_from(LAST_RELEASE),
-                   format_options=["--max-hosts", "4"], before_mount=None if features else switch_features_off)
-    images = fill_and_crash(lab)
+def require_whole(lab, name):
+    volume, host = VOLUMES[name], lab.add_host("new")
+    image = host.mount / "vms/disk"
+    assert image.read_bytes() == SECOND
+    assert (image.stat().st_uid, image.stat().st_gid, os.getxattr(image, "user.owner")) == (1111, 2222, b"tenant")
+    if volume.has_snapshots:
+        assert [image.with_name(f"disk@{each}").read_bytes() for each in ("first", "second")] == [FIRST, SECOND]
+        with pytest.raises(PermissionError):
+            image.write_bytes(b"spoilt")
+    for dead in ("h0", "h1") * volume.has_crashed:
+        lab.atsfs("evict", host.mount, dead, check=False)  # unless its slot was needed
+        assert (host.mount / dead).read_bytes() == unsettled(dead)
+    return image
 
-    host, scrapped = lab.hosts
-    lab.bin_directory, host.program = None, program("atsfs")
+
+@pytest.mark.parametrize("name", VOLUMES)
+def test_a_stored_volume_opens_whole(make_lab, name):
+    lab = make_lab(hosts=0, **stored(name))
     lab.check()
-    host.start()
-    lab.atsfs("evict", host.mount, scrapped.name)
-    assert lab.json("status")["volume"]["features"] == features
-    assert all(image.is_in(host.mount / image.name) for image in images)
-    lab.check()
-
-    lab.atsfs("upgrade", host.mount)
-    assert "already has every feature" in lab.atsfs("upgrade", host.mount).stdout
-    newcomer = lab.add_host()
-    assert all(image.is_in(newcomer.mount / image.name) for image in images)
-
-    kept, deleted = images
-    (newcomer.mount / deleted.name).unlink()
-    wait_until(lambda: free_bytes(newcomer.mount) >= len(deleted.synced), "its space to come back", 300)
-    lab.atsfs("snapshot", "create", newcomer.mount / f"{kept.name}@old")
-    lab.atsfs("clone", newcomer.mount / f"{kept.name}@old", newcomer.mount / "clone.raw")
-    assert kept.is_in(host.mount / "clone.raw")
+    if VOLUMES[name].release != "ed8c2640":
+        assert STEP in refusal_of_a_mount(lab)
+        assert "has been converted" in lab.atsfs("upgrade", lab.url).stdout
+        assert {host["state"] for host in lab.json("hosts")["hosts"]} <= {"left", "recovered"}
+    image = require_whole(lab, name)
+    lab.atsfs("upgrade", image.parents[1])
+    assert "already has every feature" in lab.atsfs("upgrade", lab.url).stdout
+    lab.atsfs("snapshot", "create", f"{image}@third")
+    lab.atsfs("clone", f"{image}@third", image.with_name("clone"))
+    assert image.with_name("clone").read_bytes() == SECOND
     lab.stop_hosts()
     lab.check()
+
+
+@pytest.mark.parametrize("release", ["3b9bbe59", "ed8c2640"])
+def test_stored_streams_are_received_whole(here, release):
+    for snapshot, content in ("first", FIRST), ("second", SECOND):
+        receive(here / "copy", stream(release, snapshot))
+        assert (here / "copy").read_bytes() == content
+
+
+@pytest.mark.parametrize("sectors, skip", [(SUPERBLOCK, 0), (ITS_COPY, 0), (SUPERBLOCK, 1), (SLOTS, 0), (SLOTS, 4),
+                                           (SUPERBLOCK, 2), (ITS_COPY, 1), (SUPERBLOCK, 3)])
+def test_a_conversion_that_is_cut_off_admits_no_mount_and_is_run_again(make_lab, sectors, skip):
+    lab = make_lab(hosts=0, **stored("c9a541fd-crashed"))
+    lab.san.fault("stall", op="compare_and_write", sectors=sectors, skip=skip)
+    with subprocess.Popen([program("atsfs"), "upgrade", lab.url]) as command:
+        try:
+            wait_until(lab.san.held, "that step", 120)
+        finally:
+            command.kill()
+    lab.san.restart()  # which loses its cache, and that command
+    assert STEP in refusal_of_a_mount(lab)
+    lab.atsfs("upgrade", lab.url)
+    require_whole(lab, "c9a541fd-crashed")
+    lab.stop_hosts()
+    lab.check()
+
+
+@pytest.mark.parametrize("guard", ["", "conversion_shuts_out_older_releases_first"], ids=["guarded", "unguarded"])
+def test_older_releases_are_shut_out_before_a_conversion_takes_a_slot(make_lab, guard):
+    lab = make_lab(hosts=0, **stored("3b9bbe59"))
+    known_to_the_last_release = features_of(make_lab(hosts=0, **stored("ed8c2640")))
+    lab.san.fault("stall", op="compare_and_write", sectors=SLOTS)
+    with subprocess.Popen([program("atsfs", WITH_HOOKS), "upgrade", lab.url],
+                          env=os.environ | {"ATSFS_REMOVE_GUARD": guard}) as command:
+        try:
+            wait_until(lab.san.held, "its slot", 120)
+        finally:
+            command.kill()
+    lab.san.restart()
+    assert bool(features_of(lab) & ~known_to_the_last_release) == (not guard)
+
+
+def test_only_its_guard_keeps_a_mount_off_an_older_volume(make_lab, monkeypatch):
+    lab = make_lab(hosts=0, bin_directory=WITH_HOOKS, **stored("3b9bbe59"))
+    assert STEP in refusal_of_a_mount(lab)
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", "mount_refuses_an_older_format")
+    lab.add_host()
+
+
+@pytest.mark.parametrize("guard", ["", "conversion_needs_every_host_unmounted"], ids=["guarded", "unguarded"])
+def test_a_volume_is_not_converted_under_an_older_host(make_lab, monkeypatch, guard):
+    lab = make_lab(hosts=0, bin_directory=WITH_HOOKS, **stored("3b9bbe59"))
+    with monkeypatch.context() as patch:
+        patch.setenv("ATSFS_REMOVE_GUARD", "mount_refuses_an_older_format")
+        patch.setenv("ATSFS_PLAYS_OLDER", "1")
+        host = lab.add_host("old")
+    before = features_of(lab)
+    assert STEP in lab.atsfs("upgrade", host.mount, check=False).stderr
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", guard)
+    done = lab.atsfs("upgrade", lab.url, check=False)
+    is_refused = "old has the volume mounted" in done.stderr and features_of(lab) == before
+    assert is_refused == (not guard), done.stderr
+
+
+def test_a_conversion_leaves_a_copy_of_every_inode(make_lab):
+    lab = make_lab(hosts=0, **stored("3b9bbe59"))
+    lab.atsfs("upgrade", lab.url)
+    sector = lab.json("inspect", lab.url, "inode", "/vms/disk")["records"][0]["sector"]
+    lab.san.fault("bad-sector", sectors=f"{sector // 8 * 8}+8")
+    require_whole(lab, "3b9bbe59")
+
+
+def test_a_conversion_restores_a_lost_reservation_only_when_told_to(make_lab):
+    lab = make_lab(hosts=0, **stored("3b9bbe59"))
+    lab.san.stop()
+    (lab.san.directory / "reservations.json").unlink()
+    lab.san.start()
+    assert "give --restore-reservation to this command" in lab.atsfs("upgrade", lab.url, check=False).stderr
+    lab.atsfs("upgrade", lab.url, "--restore-reservation")
+    require_whole(lab, "3b9bbe59")
+
+
+@pytest.mark.parametrize("guard", ["", "conversion_minds_old_sessions"], ids=["guarded", "unguarded"])
+def test_a_conversion_needs_a_word_where_one_key_admits_a_name_at_every_portal(make_lab, monkeypatch, guard):
+    lab = make_lab(hosts=0, bin_directory=WITH_HOOKS, san_options={"reservations": "initiator"}, **stored("3b9bbe59"))
+    before = features_of(lab)
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", guard)
+    done = lab.atsfs("upgrade", lab.url, check=False)
+    assert ("run this again with --no-old-writes" in done.stderr and features_of(lab) == before) == (not guard)
+    if not guard:
+        lab.atsfs("upgrade", lab.url, "--no-old-writes")
+        require_whole(lab, "3b9bbe59")
+
+
+@pytest.mark.parametrize("word, guard", [([], ""), (["--no-old-writes"], ""), ([], "unrecorded_names_refuse_a_newcomer")],
+                         ids=["no_word", "word", "unguarded"])
+def test_a_given_name_needs_one_word_on_a_volume_that_recorded_no_names(cast, word, guard):
+    lab = cast.lab(hosts=0, **stored("c9a541fd"))
+    lab.atsfs("upgrade", lab.url, *word)
+    machine = Machine("kvm1", lab.url, lab.directory / "kvm1", "kvm1", without_guard=guard)
+    cast.callback(machine.remove)
+    assert machine.mounts() if word or guard else machine.mounts_once_vouched_for()
+    machine.stop()
+    assert machine.mounts()

@@ -4,13 +4,13 @@ import subprocess
 
 import pytest
 
-from older_programs import RELEASE_WITH_SNAPSHOTS, built_from
+from older_programs import LAST_RELEASE, built_from
 from processes import program, wait_until
 
 
 @pytest.mark.parametrize("races", [False, True], ids=["refused_at_once", "refused_in_a_race"])
 def test_a_refused_upgrade_is_not_made_by_mending_the_superblock(cast, races):
-    lab = cast.lab(hosts=2, size="1G", grace="2s", stale_window="20s", bin_directory=built_from(RELEASE_WITH_SNAPSHOTS))
+    lab = cast.lab(hosts=2, size="1G", grace="2s", stale_window="20s", bin_directory=built_from(LAST_RELEASE))
     old, new = lab.hosts
     lab.stop_hosts()
     lab.bin_directory, new.program = None, program("atsfs")

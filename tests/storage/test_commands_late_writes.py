@@ -1,13 +1,12 @@
-"""The table of src/device/observers_names.h, and names that an older version has left unproved."""
+"""The table of src/device/observers_names.h."""
 
 import subprocess
 
 import pytest
-from separate_machine import NAME, Machine
+from separate_machine import NAME
 from test_taking_a_name import Story
-from test_unrecorded_sessions import format_again, late_writes_once_an_older_spare_has_more_sessions
+from test_unrecorded_sessions import format_again
 
-from older_programs import built_from
 from processes import program, wait_until
 
 ARRAYS = ["nexus", "name", "port", "initiator"]
@@ -79,73 +78,6 @@ def test_only_an_array_with_one_key_for_a_name_must_admit_another(make_story, ar
         story.san.options.append("--admit=" + done.stderr.split("let it admit ")[1].strip())
         story.san.restart()
         subprocess.run(command, check=True)
-
-
-@pytest.mark.parametrize("array", ARRAYS)
-def test_no_write_lands_after_an_older_versions_format(make_story, array):
-    story = make_story(array, older=built_from("3b9bbe59"))
-    story.fence(story.owner(older=story.older))
-    subprocess.run([program("atsfs", story.older), "format", story.urls[1], "--force", "--skip-qualify"], check=True)
-    spare = story.spare()
-    assert spare.mounts() == (array != "initiator")
-    assert story.late_writes() == []
-    if array == "initiator":
-        assert spare.mounts_once_vouched_for()
-        spare.stop()
-        assert spare.mounts()
-
-
-def test_no_write_lands_once_an_older_spare_restarts_with_more_sessions(make_story):
-    story = make_story("initiator", older=built_from("3b9bbe59"))
-    assert late_writes_once_an_older_spare_has_more_sessions(story, Machine.kill) == []
-
-
-@pytest.mark.parametrize("array", ARRAYS)
-def test_a_name_that_an_older_version_took_gets_more_sessions_once_it_is_safe(make_story, array):
-    story = make_story(array, older=built_from("3b9bbe59"))
-    host = story.owner(story.urls[1:], older=story.older)
-    host.options += ["--sessions", "1"]
-    assert host.mounts()
-    host.kill()
-    host.program.write_text(host.program.read_text().replace(program("atsfs", story.older), program("atsfs")))
-    host.options[-1] = "2"
-    if array == "initiator":
-        for restarts in (1, 2):
-            assert host.mounts()
-            wait_until(lambda count=restarts: host.log_text().count("could let old writes in; see") == count,
-                       "the refusal of the second session")
-            host.kill()
-        host.options.append("--no-old-writes")
-    assert host.mounts()
-    wait_until(lambda: any(each["initiator"].endswith("kvm1:path2") for each in story.san.status()["registrations"]),
-               "the second session's key")
-
-
-def test_a_restart_that_is_killed_before_it_registers_proves_nothing(make_story):
-    story = make_story("initiator", older=built_from("3b9bbe59"))
-    host = story.owner(story.urls[1:], older=story.older)
-    host.options += ["--sessions", "1"]
-    assert host.mounts()
-    host.kill()
-    host.program.write_text(host.program.read_text().replace(program("atsfs", story.older), program("atsfs")))
-    (note,) = (host.directory / "boot").glob("*.owner")
-    older_note = note.read_text()
-    story.san.fault("slow", op="reserve_out", delay="3s")
-    host.start(wait=False)
-    wait_until(lambda: note.read_text() not in ("", older_note), "the note of its next key", 120)
-    host.kill()
-    story.san.restart()  # which ends its REGISTER
-    assert host.mounts()
-    assert host.log_text().count("uses no further NAME:pathN") == 2
-
-
-def test_one_word_is_enough_for_a_mount_that_waits_for_the_upgrade(make_story):
-    story = make_story("name", slots=2, older=built_from("c9a541fd"))
-    story.fence_with_writes_on_their_way()
-    other = story.machine("kvm3", "kvm3")
-    assert not other.mounts_once_vouched_for()
-    subprocess.run([program("atsfs"), "upgrade", story.urls[0]], check=True)
-    assert other.mounts()
 
 
 def test_a_machine_that_comes_back_gives_a_silent_twin_its_grace(make_story):

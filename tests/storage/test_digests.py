@@ -1,12 +1,10 @@
 """No guest's data travels without digests, unless the operator accepts that."""
 
-import signal
 
 import pytest
 
 from lab_host import Host
-from older_programs import RELEASE_WITH_SNAPSHOTS, built_from
-from processes import program, wait_until
+from processes import wait_until
 
 NO_DIGESTS = {"arguments": ["--no-digests"]}
 REFUSAL = "accept that risk with --allow-no-digests"
@@ -38,23 +36,3 @@ def test_a_path_is_not_used_while_its_target_has_lost_its_digests(make_lab, rest
     lab.san.restart()
     assert (host.mount / "image").read_text() == "saved"
     assert "a later mount will fail" not in host.log_text()
-
-
-@pytest.mark.parametrize("was_refused", [False, True], ids=["at_once", "after_a_way_back"])
-def test_an_older_daemon_on_such_a_target_is_replaced_under_an_open_file(cast, was_refused):
-    lab = cast.lab(hosts=0, size="16G", san_options=NO_DIGESTS, bin_directory=built_from(RELEASE_WITH_SNAPSHOTS))
-    host = Host("h0", lab.url, lab.directory / "h0", ["--restart-wait", "120s"])
-    lab.hosts.append(host)
-    if was_refused:
-        with pytest.raises(RuntimeError, match=REFUSAL):
-            host.start()
-    host.program = program("atsfs", lab.bin_directory)
-    host.start()
-    guest = cast.holder(host.mount / "image").do("os.pwrite(f, b'saved', 0); os.fsync(f)")
-    host.program = program("atsfs")
-    for restarts in (1, 2):
-        host.kill_daemon(signal.SIGKILL).start()
-        assert guest.ask("os.pread(f, 5, 0)") == b"saved"
-        assert host.log_text().count("a later mount will fail") == restarts
-    host.kill()  # and its keeper, which guests on sockets outlast
-    assert (host.start().mount / "image").read_bytes() == b"saved"

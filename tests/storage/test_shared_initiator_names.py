@@ -12,7 +12,6 @@ from relay import Relay
 from separate_machine import NAME, Machine
 
 from lio import Lio
-from older_programs import built_from
 from processes import program, wait_until
 from san import San
 
@@ -154,77 +153,8 @@ def test_an_older_hosts_sessions_are_found_after_its_slot_was_reused(make_site, 
     site = make_site("name", fencing=["--max-hosts", "2"])
     site.fence_with_writes_on_their_way(without_guard="isid_follows_the_name")
     reuse_the_slot(site, without_guard=guard)
-    assert site.machine("kvm2", "kvm1", without_guard="joiner_reads_events").mounts()
+    assert site.machine("kvm2", "kvm1").mounts()
     assert site.late_writes_land() == bool(guard)
-
-
-def test_a_fenced_hosts_slot_is_reused_only_after_the_upgrade(make_site):
-    older = built_from("c9a541fd")
-    site = make_site("name", fencing=["--max-hosts", "2"], older=older)
-    site.fence_with_writes_on_their_way(without_guard="isid_follows_the_name")
-    other = site.machine("kvm3", "kvm3")
-    assert not other.mounts_once_vouched_for() and "cannot be reused before 'atsfs upgrade'" in other.log_text()
-    said = subprocess.run([program("atsfs"), "upgrade", site.urls[0]], check=True, stdout=subprocess.PIPE, text=True)
-    assert "initiator_names" in said.stdout
-    assert other.mounts()
-    other.stop()
-    assert site.machine("kvm2", "kvm1", without_guard="joiner_reads_events").mounts_once_vouched_for()
-    assert not site.late_writes_land()
-
-
-def test_a_host_is_found_although_an_older_version_has_reused_its_slot(make_site):
-    older = built_from("c9a541fd")
-    site = make_site("name", fencing=["--max-hosts", "2"], older=older)
-    site.fence_with_writes_on_their_way(older=older)
-    reuse_the_slot(site, older=older)
-    assert site.machine("kvm2", "kvm1").mounts_once_vouched_for()
-    assert not site.late_writes_land()
-
-
-@pytest.mark.parametrize("name", ["kvm2", "kvm1"])
-def test_a_spare_is_refused_while_nothing_records_the_fenced_hosts_portals(make_site, name):
-    older = built_from("c9a541fd")
-    site = make_site("initiator", portals=2, older=older)
-    site.fence_with_writes_on_their_way(older=older)
-    spare = site.machine(name, "kvm1", site.urls[1:])
-    has_mounted = spare.mounts()
-    assert not site.late_writes_land()
-    assert not has_mounted and "host kvm1 was taken over before 'atsfs upgrade'" in spare.log_text()
-    assert spare.mounts_once_vouched_for()
-    spare.stop()
-    assert spare.mounts()
-
-
-@pytest.mark.parametrize("upgrades", [False, True], ids=["older", "upgraded"])
-def test_so_it_is_once_the_fenced_hosts_slot_and_event_are_gone(make_site, upgrades):
-    older = built_from("c9a541fd")
-    site = make_site("name", fencing=["--max-hosts", "2"], older=older)
-    site.fence_with_writes_on_their_way(older=older)
-    for _ in range(4):
-        reuse_the_slot(site, older=older)
-    if upgrades:
-        subprocess.run([program("atsfs"), "upgrade", site.urls[0]], check=True)
-    spare = site.machine("kvm2", "kvm1")
-    has_mounted = spare.mounts()
-    assert not site.late_writes_land()
-    assert not has_mounted and "a host whose slot has been reused" in spare.log_text()
-    assert spare.mounts_once_vouched_for()
-
-
-def test_an_unrecorded_host_hinders_no_machine_that_keeps_its_name(make_site):
-    older = built_from("c9a541fd")
-    site = make_site("name", older=older)
-    host = site.machine("kvm3", "kvm3", older=older)
-    assert host.mounts()
-    site.fence_with_writes_on_their_way()
-    host.program.write_text(host.program.read_text().replace(str(program("atsfs", older)), str(program("atsfs"))))
-    for end in (Machine.kill, Machine.stop, Machine.lose_power):
-        end(host)
-        assert host.mounts()
-    joins = host.log_text().count("joined in slot")
-    site.evict("kvm3")
-    wait_until(lambda: host.log_text().count("joined in slot") > joins, "it to rejoin", 120)
-    assert not site.late_writes_land()
 
 
 def put_its_clock_ahead(machine):
@@ -234,38 +164,18 @@ def put_its_clock_ahead(machine):
         os.utime(file, (tomorrow, tomorrow))
 
 
-@pytest.mark.parametrize("name, is_older", [("kvm2", True), ("kvm1", True), ("kvm1", False)])
-def test_a_machine_that_takes_its_name_back_from_a_fenced_spare_is_a_spare_too(make_site, name, is_older):
-    site = make_site("initiator", portals=2, older=built_from("c9a541fd") if is_older else None)
+@pytest.mark.parametrize("name", ["kvm2", "kvm1"])
+def test_a_machine_that_takes_its_name_back_from_a_fenced_spare_is_a_spare_too(make_site, name):
+    site = make_site("initiator", portals=2)
     first, spare = site.machine("kvm1", "kvm1", site.urls[1:]), site.machine(name, "kvm1")
     assert site.admits(first)
-    if is_older:
-        wait_until(lambda: lives_seen_by(first), "its notes", 120)
     first.stop()
     put_its_clock_ahead(first)
     assert site.admits(spare)
     spare.pause()
     site.evict(name)
     assert not first.mounts()
-    assert ("--no-old-writes" if is_older else "a portal that this machine does not reach") in first.log_tail(1)
-
-
-def lives_seen_by(machine):
-    return b"".join(file.read_bytes() for file in (machine.directory / "disk").glob("*.seen"))
-
-
-def test_a_peer_that_joined_beside_a_machine_does_not_hinder_its_reboot(make_site):
-    site = make_site("name", older=built_from("c9a541fd"))
-    host, peer = site.machine("kvm1", "kvm1"), site.machine("kvm2", "kvm2")
-    assert host.mounts()
-    wait_until(lambda: lives_seen_by(host), "its notes", 120)
-    alone = lives_seen_by(host)
-    assert peer.mounts()
-    wait_until(lambda: lives_seen_by(host)[:len(alone)] != alone, "it to note the peer", 120)
-    for machine in (host, peer):
-        machine.lose_power()
-    site.evict("kvm2")
-    assert host.mounts()
+    assert "a portal that this machine does not reach" in first.log_tail(1)
 
 
 def test_a_reboot_whose_first_mount_fails_needs_no_more_portals_for_its_second(make_site):
@@ -278,17 +188,6 @@ def test_a_reboot_whose_first_mount_fails_needs_no_more_portals_for_its_second(m
     assert not host.mounts()
     site.san.clear(fault)
     assert host.mounts()
-
-
-def test_a_command_that_borrows_the_name_does_not_make_its_machine_the_owner(make_site):
-    site = make_site("nexus", older=built_from("c9a541fd"))
-    site.san.options.append(f"--admit={NAME.format('kvm1')}")
-    site.san.restart()
-    first, spare = site.machine("kvm1", "kvm1"), site.machine("kvm2", "kvm1")
-    assert first.mounts()
-    first.lose_power()
-    subprocess.run([spare.program, "evict", spare.url, "kvm1", "--initiator-name", NAME.format("kvm1")], check=True)
-    assert spare.mounts_once_vouched_for()
 
 
 def test_no_file_of_settings_can_vouch_for_ever(tmp_path):
@@ -354,19 +253,3 @@ def test_a_host_changes_over_from_the_older_isids(make_site, array):
         host.environment = {}
         assert host.mounts() and (host.seen_at / "file").read_text() == end.__name__
         host.stop()
-
-
-@pytest.mark.parametrize("array", ["name", "lio"])
-def test_a_host_of_the_last_release_is_found_although_its_slot_has_no_initiator_name(make_site, array):
-    older = built_from("c9a541fd")
-    site = make_site(array, older=older)
-    live, twin = site.machine("kvm3", "kvm3", older=older), site.machine("kvm4", "kvm3")
-    assert live.mounts()
-    assert not twin.mounts() and "host kvm3 has this volume mounted" in twin.log_text()
-    (live.seen_at / "other").write_text("served")
-    assert "path " not in live.log_text() and "fenced" not in live.log_text()
-    live.stop()
-
-    site.fence_with_writes_on_their_way(["--no-old-writes"], older=older)  # nothing records the name that kvm3 had
-    assert site.machine("kvm2", "kvm1").mounts_once_vouched_for()
-    assert not site.late_writes_land()

@@ -13,9 +13,8 @@ from urllib.parse import urlsplit
 import pytest
 import relay
 from separate_machine import NAME
-from test_shared_initiator_names import PAGES, Site, put_its_clock_ahead, reuse_the_slot
+from test_shared_initiator_names import PAGES, Site, reuse_the_slot
 
-from older_programs import built_from
 from processes import program, wait_until
 
 SLOTS, FORMER_HOSTS, PLACES = 128, 1928, 112
@@ -81,14 +80,6 @@ def returns_by_one_portal(story):
     return after_its_spare(story, story.urls[1:])
 
 
-def returns_from_an_older_version_with_its_clock_ahead(story):
-    first = returns_by_one_portal(story)
-    put_its_clock_ahead(first)
-    script = first.program.read_text()
-    first.program.write_text(script.replace(str(program("atsfs", story.older)), str(program("atsfs"))))
-    return first
-
-
 def has_an_old_copy_of_its_bindings(story):
     machine = story.owner(story.urls[::-1])
     assert machine.mounts()
@@ -139,42 +130,23 @@ def follows_an_unmount_with_a_path_down(story, machine=None):
     return story.spare()
 
 
-def follows_one_before_the_upgrade(story):
-    return follows_an_unmount_with_a_path_down(story)
-
-
-def follows_one_by_an_older_version(story):
-    return follows_an_unmount_with_a_path_down(story, story.owner(older=story.older))
-
-
-def finds_that_slot_reused(story):
-    spare = follows_one_by_an_older_version(story)
-    reuse_the_slot(story)
-    return spare
-
-
 # Each story, how its volume differs, and the words of the refusal.
 TABLE = [
     (returns_with_its_urls_swapped, {}, None),
     (returns_by_one_portal, {}, NO_PORTAL),
-    (returns_from_an_older_version_with_its_clock_ahead, {"older": "c9a541fd"}, "before 'atsfs upgrade'"),
     (has_an_old_copy_of_its_bindings, {}, None),
     (finds_the_slots_destroyed, {}, "are damaged"),
     (finds_them_mended_with_no_copy, {}, "has lost the record"),
     (finds_the_slot_reused_and_its_copy_destroyed, {"slots": 2}, NO_PORTAL),
     (finds_every_copy_destroyed, {"slots": 2}, "are damaged"),
     (follows_an_unmount_with_a_path_down, {}, NO_PORTAL),
-    (follows_one_before_the_upgrade, {"older": "c9a541fd"}, NO_PORTAL),
-    (follows_one_by_an_older_version, {"older": "3b9bbe59"}, NO_PORTAL),
-    (finds_that_slot_reused, {"older": "3b9bbe59"}, NO_PORTAL),
 ]
 
 
 @pytest.mark.parametrize("array", ["nexus", "name", "port", "initiator"])
 @pytest.mark.parametrize("tell, volume, refusal", TABLE, ids=[row[0].__name__ for row in TABLE])
 def test_no_old_write_lands_when_a_machine(cast, tmp_path_factory, array, tell, volume, refusal):
-    older = built_from(volume["older"]) if "older" in volume else None
-    story = Story(cast, tmp_path_factory.mktemp("site"), array, **volume | {"older": older})
+    story = Story(cast, tmp_path_factory.mktemp("site"), array, **volume)
     machine = tell(story)
     has_mounted = machine.mounts()
     assert story.late_writes() == []
@@ -186,7 +158,7 @@ def test_no_old_write_lands_when_a_machine(cast, tmp_path_factory, array, tell, 
 
 
 def test_such_an_unmount_hinders_neither_its_own_machine_nor_another_name(cast, tmp_path_factory):
-    story = Story(cast, tmp_path_factory.mktemp("site"), "nexus", older=built_from("c9a541fd"))
+    story = Story(cast, tmp_path_factory.mktemp("site"), "nexus")
     machine = story.owner()
     follows_an_unmount_with_a_path_down(story, machine)
     assert story.machine("peer", "peer").mounts()

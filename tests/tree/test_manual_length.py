@@ -20,7 +20,7 @@ BUDGETS = {
     "docs/guests.md": 2450,
     "docs/guide.md": 3020,
     "docs/known-issues.md": 5570,
-    "docs/operations.md": 1070,
+    "docs/operations.md": 1150,
     "docs/performance.md": 1630,
     "docs/proxmox.md": 670,
     "docs/reference.md": 3410,

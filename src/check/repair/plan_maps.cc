@@ -474,16 +474,6 @@ Task<Result<BlockSet>> plan_maps(const Wreck& wreck, Fates& fates, Plan& plan) {
       })) {
     CO_TRY(co_await trial.run());
   }
-  // A takeover by 0.2 skips the records of a file whose lease is damaged. Once that journal has
-  // been written over, only the blocks that they mapped are left to tell, if they mapped any. No
-  // upgrade passes a damaged lease, so after one only a leak raises a doubt.
-  const bool admits_older_hosts = !wreck.reader.superblock().features.has(Feature::stale_guests);
-  if (admits_older_hosts) {
-    for (auto& [index, fate] : fates) {
-      const bool is_directory = fate.inode && fate.inode->kind == FileKind::directory;
-      fate.lost_data |= has_no_lease(index) && !is_directory && fate.id != root_directory;
-    }
-  }
   if (trial.has_found_a_leak()) {
     for (auto& [index, fate] : fates) fate.lost_data |= has_no_lease(index);
   }

@@ -32,7 +32,6 @@ Task<Status> add_to_count(const Reader& reader, const std::vector<FileView>& fil
 }
 
 Task<Result<std::optional<FileCount>>> read_file_count(const Reader& reader, Duration age) {
-  if (!reader.superblock().features.has(Feature::status_pages)) co_return std::nullopt;
   CO_ASSIGN(const auto found, co_await reader.table<FileCount>({file_count_address, 1}));
   const WallTime now = reader.runtime().wall_time();
   const bool is_recent =

@@ -18,22 +18,8 @@ Task<Result<int>> require_host(std::string name, const check::Reader& reader) {
   co_return fail(Code::not_found, "no host is named '{}'; see 'atsfs hosts'", name);
 }
 
-Task<Result<int>> require_drainable_host(std::string name, const check::Reader& reader) {
-  CO_ASSIGN(const check::HostSurvey survey, co_await check::survey_hosts(reader));
-  auto would_ignore_it = [&](const check::HostView& host) {
-    return host.slot.name == name && !host.slot.is_reusable() &&
-           !host.slot.known_features.has(Feature::policies);
-  };
-  if (std::ranges::none_of(survey.hosts, would_ignore_it))
-    co_return co_await require_host(name, reader);
-  co_return fail(Code::unsupported,
-                 "{} runs an older atsfs, which would ignore that; migrate its guests by hand, and "
-                 "upgrade it",
-                 name);
-}
-
 Result<int> drain(const std::string& mountpoint, const std::string& host) {
-  TRY(report_on(mountpoint, std::bind_front(require_drainable_host, host)));
+  TRY(report_on(mountpoint, std::bind_front(require_host, host)));
   TRY(set_drained(mountpoint, host, true));
   say("{0} takes no more guests. Migrate those that it has: `atsfs ls {1} --holder {0}` lists "
       "their disks.\n",

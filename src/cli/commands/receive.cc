@@ -44,7 +44,6 @@ Status receive_new_image(const fs::path& path, IncomingStream& stream) {
   ASSIGN(const auto staged, StagedFile::create(path, header.mode | 0600));
   const int file = staged->descriptor();
   const bool is_on_a_volume = find_mount(path.parent_path()).has_value();
-  if (is_on_a_volume) TRY(require_snapshots(path.parent_path()));
   TRY(stream.apply_to(file));
   TRY(is_on_a_volume ? take_snapshot(path, file, header) : mark_plain_backup(file, header));
   return staged->commit(false, [&] { return check_nobody_is_changing(path); });
@@ -74,7 +73,6 @@ Status check_fits(const std::string& image, const StreamHeader& header) {
 }
 
 Status update_on_a_volume(const fs::path& path, const LockedFile& file, IncomingStream& stream) {
-  TRY(require_snapshots(path));
   TRY(check_fits(path, stream.header()));
   ASSIGN(const auto spool, StagedFile::create(path, 0600, O_RDWR));
   TRY(stream.spool_to(spool->descriptor()));

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/next_settings.h"
+#include "cli/report.h"
 #include "machine/control.h"
 #include "restart/saved_state.h"
 
@@ -14,12 +15,21 @@ struct Options {
   bool only_checks = false, returns_at_once = false, trusts_login = false;
 };
 
+Task<Result<int>> look_at_the_format(Status* verdict, const check::Reader& reader) {
+  *verdict = require_the_format(reader.superblock().features);
+  co_return 0;
+}
+
 Result<int> run(CLI::App& program, const Options& options) {
   const std::string& mountpoint = options.mountpoint;
   if (mountpoint.empty()) return fail(Code::invalid, "give a MOUNTPOINT, or --config");
   const Json question{{"command", "state"}};
   ASSIGN(const Json before, call_daemon(mountpoint, question, longest_answer));
-  const Status can = check_saved_state_version(before.value("saved_state_version", 0U), mountpoint);
+  const uint32_t version = before.value("saved_state_version", 0U);
+  Status can = check_saved_state_version(version, mountpoint);
+  // An older daemon may be serving a volume that this one would refuse.
+  if (can && version != saved_state_version)
+    TRY(report_on(mountpoint, std::bind_front(look_at_the_format, &can)));
   if (!can) {
     say(stderr, "atsfs restart: {}\n", can.error().message);
     return exit_other_version;

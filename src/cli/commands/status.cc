@@ -94,14 +94,6 @@ void warn_of_old_size(const Target& target, const check::Reader& reader,
                       "run 'atsfs grow' on this host"});
 }
 
-void warn_of_no_tickets(const check::Reader& reader, std::vector<Warning>& warnings) {
-  if (reader.superblock().features.has(Feature::tickets)) return;
-  warnings.push_back({Health::warning, "no_tickets",
-                      "the feature 'tickets' is off, so each restore, and each migration without "
-                      "libvirt, needs 'atsfs handoff' first",
-                      "run 'atsfs upgrade' once every host has this version"});
-}
-
 OrderedJson health_json(const std::vector<Warning>& warnings) {
   OrderedJson list = OrderedJson::array();
   for (const Warning& warning : warnings) {
@@ -257,7 +249,6 @@ Task<Result<int>> show(const Options& options, const Target& target, const check
   CO_ASSIGN(VolumeStatus status, co_await check::survey_status(reader, local));
   warn_of_daemon(target, status.warnings);
   warn_of_old_size(target, reader, status.warnings);
-  warn_of_no_tickets(reader, status.warnings);
   if (options.json) {
     print_json(to_json(status, reader, target));
   } else {

@@ -71,8 +71,6 @@ Result<int> run(const Options& options) {
   }
   if (options.last) return print_last(options, request);
   ASSIGN(const Json answer, call_through_restarts(options.image, request));
-  if (!answer.value("feature_is_on", false))
-    return fail(Code::unsupported, "this volume has no tickets yet; run 'atsfs upgrade'");
   ASSIGN(auto guests, field<std::vector<Json>>(answer, "guests"));
   ASSIGN(const Json guest, choose_guest(std::move(guests), options));
   const int32_t process = guest.value("process", 0);

@@ -1,10 +1,13 @@
-#include "check/reading/catalog.h"
+
+#include "base/hooks.h"
 #include "claim/settings_note.h"
 #include "cli/command.h"
 #include "cli/report.h"
 #include "cli/target.h"
 #include "cluster/feature_switch.h"
+#include "device/observers_names.h"
 #include "volume/attach.h"
+#include "volume/conversion.h"
 
 namespace atsfs::cli {
 namespace {
@@ -24,25 +27,83 @@ Task<Result<int>> switch_on(Features before, Volume& volume) {
   co_return report(Features::of_this_program() - before);
 }
 
-// A takeover by 0.2 may have skipped the records of such a file. A repair reckons with that only on
-// a volume that 0.2 can still mount.
-Task<Result<int>> require_sound_leases(Features* features, const check::Reader& reader) {
+Task<Result<int>> read_features(Features* features, const check::Reader& reader) {
   *features = reader.superblock().features;
-  if (features->has(Feature::stale_guests)) co_return 0;
-  CO_ASSIGN(const check::Catalog catalog, co_await check::Catalog::read(reader));
-  for (const auto& [index, entry] : catalog.files()) {
-    if (entry.lease) continue;
-    co_return fail(Code::damaged,
-                   "the lease of {} is damaged; run 'atsfs check --repair' before the upgrade",
-                   printable(catalog.path_of(index)));
-  }
   co_return 0;
 }
 
-Result<int> upgrade(const std::string& target) {
+// With no slot, since a host that has one stands in the way of some changes.
+using SessionWork = std::function<Task<Result<int>>(HostSession&)>;
+Task<Result<int>> with_no_slot(SessionWork work, Runtime& runtime, Device& device) {
+  const Key key = make_key(KeyKind::observer, runtime.random());
+  CO_ASSIGN(const bool is_registered, co_await register_if_reserved(device, key));
+  const Result<VolumeDescription> volume = co_await read_description(device);
+  Result<int> result;
+  if (volume) {
+    HostSession session(runtime, device, *volume);
+    result = co_await work(session);
+  }
+  if (is_registered) (void)co_await device.unregister_key();
+  CO_TRY(volume);
+  co_return result;
+}
+
+// The older releases' commands had one name at all portals, and no record shows them.
+Status require_that_keys_tell_sessions_apart(const std::string& url) {
+  if (uses_kernel_paths(url) || !guard("conversion_minds_old_sessions")) return ok();
+  EventLoop loop;
+  OpenOptions options = login_options();
+  options.url = url;
+  ASSIGN(options, with_portals(options));
+  ASSIGN(const bool is_for_the_name,
+         loop.run(needs_a_name_for_each_port(loop, options, {loop.random(), true})));
+  if (!is_for_the_name) return ok();
+  return fail(Code::not_ready,
+              "this array keeps one key for a name at all portals, which could let in writes that "
+              "a killed command of the older atsfs has left. Once the array lists no session of "
+              "atsfs, run this again with --no-old-writes");
+}
+
+Task<Result<int>> begin_to_convert(bool has_no_old_writes, HostSession& session) {
+  CO_TRY(co_await shut_out_older_releases(session, has_no_old_writes));
+  co_return 0;
+}
+
+Task<Result<int>> end_converting(Volume& volume) {
+  CO_TRY(co_await finish_conversion(volume));
+  co_return 0;
+}
+
+struct Words {
+  bool has_no_old_writes = false, restores_reservation = false;
+};
+
+Result<int> convert(const std::string& url, Words words) {
+  if (!words.has_no_old_writes) TRY(require_that_keys_tell_sessions_apart(url));
+  const SessionWork begin = std::bind_front(begin_to_convert, words.has_no_old_writes);
+  TRY(with_device(url, std::bind_front(with_no_slot, begin)));
+  const Result<int> ended = as_member(
+      url, end_converting, {.restore_reservation = words.restores_reservation, .converts = true});
+  if (failed_with(ended, Code::denied)) {
+    return fail(Code::denied, "{}. For a conversion, give --restore-reservation to this command",
+                ended.error().message);
+  }
+  TRY(ended);
+  say("The volume has been converted. No older atsfs can mount it.\n");
+  // A host that mends gives each inode its copy before it leaves, as the first mount would.
+  return as_member(url, [](Volume&) -> Task<Result<int>> { co_return 0; }, {.mends = true});
+}
+
+Result<int> upgrade(const std::string& target, Words words) {
   Features before;
-  TRY(report_on(target, std::bind_front(require_sound_leases, &before)));
-  if (is_device_url(target)) return as_member(target, std::bind_front(switch_on, before), true);
+  TRY(report_on(target, std::bind_front(read_features, &before)));
+  if (!before.has_the_format() && is_device_url(target)) return convert(target, words);
+  TRY(require_the_format(before));
+  if (words.has_no_old_writes || words.restores_reservation) {
+    return fail(Code::invalid,
+                "this volume needs no conversion; give that option to a mount that asks for it");
+  }
+  if (is_device_url(target)) return as_member(target, std::bind_front(switch_on, before));
   ASSIGN(const Json answer, call_daemon(target, {{"command", "upgrade"},
                                                  {"features", Features::of_this_program().bits}}));
   ASSIGN(const uint64_t bits, field<uint64_t>(answer, "switched_on"));
@@ -55,24 +116,15 @@ int report(Deadlines deadlines) {
   return 0;
 }
 
-// With no slot, since a host that has one stands in the way of some changes.
-Task<Result<int>> set_on_lun(Deadlines asked, Runtime& runtime, Device& device) {
-  const Key key = make_key(KeyKind::observer, runtime.random());
-  CO_ASSIGN(const bool is_registered, co_await register_if_reserved(device, key));
-  Result<VolumeDescription> volume = co_await read_description(device);
-  Result<Deadlines> deadlines;
-  if (volume) {
-    HostSession session(runtime, device, *volume);
-    deadlines = co_await with_a_note(session, change_deadlines(session, asked));
-  }
-  if (is_registered) (void)co_await device.unregister_key();
-  CO_TRY(volume);
-  CO_TRY(deadlines);
-  co_return report(*deadlines);
+Task<Result<int>> set_on_lun(Deadlines asked, HostSession& session) {
+  CO_ASSIGN(const Deadlines deadlines,
+            co_await with_a_note(session, change_deadlines(session, asked)));
+  co_return report(deadlines);
 }
 
 Result<int> set_deadlines(const std::string& target, Deadlines asked) {
-  if (is_device_url(target)) return with_device(target, std::bind_front(set_on_lun, asked));
+  const SessionWork set = std::bind_front(set_on_lun, asked);
+  if (is_device_url(target)) return with_device(target, std::bind_front(with_no_slot, set));
   ASSIGN(const Json answer, call_daemon(target, {{"command", "deadlines"},
                                                  {"grace", asked.grace.count()},
                                                  {"stale_window", asked.stale_window.count()}}));
@@ -84,12 +136,14 @@ Result<int> set_deadlines(const std::string& target, Deadlines asked) {
 struct Options {
   std::string target;
   Deadlines deadlines;  // a zero keeps that one
+  Words words;
 };
 
 Result<int> run(const Options& options) {
   const Deadlines& asked = options.deadlines;
   if (asked.grace != 0s && asked.stale_window != 0s) TRY(asked.check());
-  return asked == Deadlines{} ? upgrade(options.target) : set_deadlines(options.target, asked);
+  return asked == Deadlines{} ? upgrade(options.target, options.words)
+                              : set_deadlines(options.target, asked);
 }
 
 Action define(CLI::App& app) {
@@ -101,11 +155,19 @@ Action define(CLI::App& app) {
   add_duration_option(
       app, "--stale-window", options->deadlines.stale_window,
       "How long a host may be silent before it is taken over in any case (as it is)");
+  app.add_flag("--no-old-writes", options->words.has_no_old_writes,
+               "For a conversion: you have seen that the array lists no session of atsfs")
+      ->excludes("--grace", "--stale-window");
+  app.add_flag(
+         "--restore-reservation", options->words.restores_reservation,
+         "For a conversion: the LUN has lost its reservation, and atsfs is stopped on every host")
+      ->excludes("--grace", "--stale-window");
   add_examples(app,
                {"atsfs upgrade /srv/vms", "atsfs upgrade /srv/vms --grace 15s --stale-window 120s",
                 "atsfs upgrade iscsi://san/iqn.2027-01.com.example:vms/0"});
   app.footer(
       "Run it once every host has the new atsfs. It refuses until then, and cannot be undone.\n"
+      "A volume of an older format is converted: unmount it everywhere, and give its URL.\n"
       "With --grace or --stale-window it changes only that, at any time, and switches nothing on.\n"
       "To change the grace from or to less than 8s, or at all under timed fencing, unmount the\n"
       "volume everywhere and give its URL.\n"
@@ -122,7 +184,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("upgrade", "Switch on the features of this version of atsfs", define);
+const Command command("upgrade", "Switch on new features, or convert an older volume", define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -181,10 +181,6 @@ std::optional<uint64_t> NameLock::bound_session_id(size_t seat) const {
 
 Task<Status> NameLock::bind(EventLoop& loop, const IscsiLogin& login, const std::string& group) {
   const size_t seat = login.seat;
-  if (only_seats_ && !only_seats_->test(seat)) {
-    co_return fail(Code::denied, "a key of {} could let old writes in; see --no-old-writes",
-                   login.initiator);
-  }
   Binding binding{portal_id(login), login.session_id, login.lun, number_of(group)};
   login.portal.copy(binding.address.data(), sizeof(Text));
   login.target.copy(binding.target.data(), sizeof(Text));
@@ -225,12 +221,6 @@ std::set<uint64_t> NameLock::bound_ports() const {
     ports.insert(port_id(text(binding.target), std::to_string(std::max(binding.group, 1U) - 1)));
   }
   return ports;
-}
-
-void NameLock::keep_to_bound_seats() {
-  only_seats_.emplace();
-  for (size_t seat = 0; seat < max_seats; ++seat)
-    only_seats_->set(seat, bindings_[seat].portal != 0);
 }
 
 NameLock::Keys NameLock::keys() const {
@@ -274,7 +264,7 @@ NameLock::Owner NameLock::last_owner() const {
 void NameLock::note_owner(const Owner& owner) {
   const uint64_t own = owner.other_host.empty() ? owner.key : 0;
   if (own != 0) note_own_key(own);
-  save({only_seats_ ? 0 : own, keys().own});
+  save({own, keys().own});
   std::ofstream(owner_path_) << owner.other_host << '\n'
                              << owner.key << ' ' << keys().owner << '\n';
 }

@@ -57,11 +57,6 @@ class NameLock {
   size_t bound_seats() const;
   std::set<uint64_t> bound_ports() const;  // their port_id()s
 
-  // For a daemon that has not shown that the name is free of old writes. Until it has, bind() fails
-  // for any seat that is not bound now, and its key does not become the standing_key().
-  void keep_to_bound_seats();
-  void allow_every_seat() { only_seats_.reset(); }
-
   // Of the daemons whose sessions the bindings cover, the latest first. Older ones drop out.
   std::vector<uint64_t> own_keys() const;
   void note_own_key(uint64_t key);
@@ -108,7 +103,6 @@ class NameLock {
   FileDescriptor file_;  // the bindings
   std::array<Binding, max_seats> bindings_{};
   std::bitset<max_seats> dealt_, is_durable_;
-  std::optional<std::bitset<max_seats>> only_seats_;
 };
 
 }  // namespace atsfs

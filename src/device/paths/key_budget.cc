@@ -89,10 +89,8 @@ size_t KeyBudget::note_census(KeyCensus census, size_t others_keys) {
 }
 
 KeyBudget::Share KeyBudget::share() const {
-  const KeyCensus census = census_.value_or(KeyCensus{.shares_the_limit = true, .rank = 1});
-  const size_t limit = max_keys_ != 0            ? max_keys_
-                       : census.shares_the_limit ? census.limit
-                                                 : assumed_key_limit;
+  const KeyCensus census = census_.value_or(KeyCensus{.rank = 1});
+  const size_t limit = max_keys_ != 0 ? max_keys_ : census.limit;
   const size_t part = share_of_keys(limit != 0 ? limit : assumed_key_limit, hosts_);
   if (limit != 0) return {part, part};
   if (takes_all_) return {max_paths, max_paths};

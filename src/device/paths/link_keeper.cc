@@ -68,7 +68,7 @@ Error path_error(const Link& link) {
   Error error = link.last_attempt()
                     ? Error{Code::not_ready, "the array does not answer; try again when it does"}
                     : link.last_attempt().error();
-  return {error.code, fmt::format("{}: {}", link.path().name(), error.message)};
+  return {error.code, fmt::format("{}: {}", link.path().name(), error.message), error.cause};
 }
 
 }  // namespace
@@ -310,7 +310,7 @@ Task<Status> LinkKeeper::check_rollback_mark(Link& link) {
   if (!has_gone_back && rollback_mark->lacks_a_change) {
     CO_ASSIGN(has_gone_back, co_await rollback_mark->lacks_a_change(link.path()));
   }
-  if (has_gone_back) co_return links_.end_or_fail_trial(link, lun_has_gone_back);
+  if (has_gone_back) co_return links_.end_or_fail_trial(link, lun_has_gone_back());
   co_return links_.check_not_ended();
 }
 

@@ -403,18 +403,19 @@ void Links::recheck_after_reset(Link& link, LoginNumber session, std::string_vie
   take_out_of_use(link, why);
 }
 
-Status Links::end_or_fail_trial(Link& link, std::string_view reason) {
+Status Links::end_or_fail_trial(Link& link, Error reason) {
   if (link.trial == Link::Trial::pending && is_any_usable() && guard("copy_fails_only_its_trial")) {
     link.trial = Link::Trial::failed;
-    return fail(Code::invalid, "{}", reason);
+    return fail(Code::invalid, "{}", reason.message);
   }
-  end(std::string(reason));
+  end(std::move(reason));
   return check_not_ended();
 }
 
-void Links::end(std::string reason) {
+void Links::end(Error reason) {
+  ATSFS_ASSERT(reason.code == Code::fenced);
   if (ended_) return;
-  ended_ = Error{Code::fenced, std::move(reason)};
+  ended_ = std::move(reason);
   for (Link& link : links_) {
     link.take_out_of_use();
     link.sharing.recall_loan();

@@ -87,10 +87,11 @@ class Links {
   // LinkKeeper finds out what the reset has changed.
   void recheck_after_reset(Link& link, LoginNumber session, std::string_view why);
 
-  void end(std::string reason);  // for good: every call then fails with Code::fenced
+  void end(Error reason);  // for good: every call then fails with that Code::fenced
+  void end(std::string reason) { end(Error{Code::fenced, std::move(reason)}); }
   // As end(), for what `link` has shown. But one on trial may lead to a copy of the LUN, and then
   // only its trial fails: if it was right, the paths in use will show the same. Always an error.
-  Status end_or_fail_trial(Link& link, std::string_view reason);
+  Status end_or_fail_trial(Link& link, Error reason);
   bool have_ended() const { return ended_.has_value(); }
   Status check_not_ended() const { return ended_ ? fail(*ended_) : ok(); }
 

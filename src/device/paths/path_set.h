@@ -25,6 +25,7 @@ class PathSet {
           std::function<void()> came_up);
 
   Task<Status> open();
+  void end(Error reason) { links_.end(std::move(reason)); }
   void end(std::string reason) { links_.end(std::move(reason)); }
   Status check_not_ended() const { return links_.check_not_ended(); }
   Task<> join();

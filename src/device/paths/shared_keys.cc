@@ -82,7 +82,7 @@ Task<Status> SharedKeys::check_told_apart(Link& link, Key host,
     if (reply.outcome == Outcome::reservation_conflict) co_return ok();
     CO_TRY(scsi::to_status(reply, "ask for a key"));
   }
-  co_return fail(Code::invalid, "{}", needs_a_name_each);
+  co_return fail(lacks_a_name_each(Code::invalid));
 }
 
 Task<Status> SharedKeys::check_commands(std::span<const std::unique_ptr<Path>> commands_paths) {
@@ -102,7 +102,7 @@ Task<Status> SharedKeys::check_commands(std::span<const std::unique_ptr<Path>> c
     Result<bool> is_let_in = false;  // a command that is refused does no harm
     if (login) is_let_in = co_await is_let_in_as_its_host(runtime_, path, patience);
     path.disconnect();
-    if (is_let_in == true) co_return fail(Code::invalid, "{}", needs_a_name_each);
+    if (is_let_in == true) co_return fail(lacks_a_name_each(Code::invalid));
     // To hang up or be silent is a refusal only if it lasts, and our own session does.
     const bool may_be_an_outage = failed_with(login, Code::not_ready) &&
                                   (runtime_.now() < start + snub || !link->path().is_connected());
@@ -165,7 +165,7 @@ Status SharedKeys::take_number(Link& link, size_t number) {
     link.key.preemptions_in_doubt =
         std::max(link.key.preemptions_in_doubt, other.key.preemptions_in_doubt);
     if (!other.is_wanted()) continue;
-    if (links_.is_extra(link)) return fail(Code::invalid, "{}", needs_a_name_each);
+    if (links_.is_extra(link)) return fail(lacks_a_name_each(Code::invalid));
     if (!are_expected_ && !other.is_gone()) {
       return fail(other.path().is_connected() ? Code::invalid : Code::not_ready,
                   "the array gives it one registration with {}; set shared-registrations = true "

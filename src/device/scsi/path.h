@@ -66,6 +66,9 @@ inline constexpr std::string_view needs_a_name_each =
     "this array does not tell sessions of one initiator name apart, so each needs its own: let it "
     "admit NAME:observer for every host, and NAME:path2, NAME:path3 and so on for its further "
     "paths and sessions";
+inline Error lacks_a_name_each(Code code) {
+  return {code, std::string(needs_a_name_each), Cause::needs_a_name_each};
+}
 
 class SharedSession;
 

@@ -48,8 +48,10 @@ Status sense_to_status(Sense sense, std::string_view action) {
       return fail(Code::no_space, "cannot {}: the array is out of space; give its pool more",
                   action);
     case no_room_for_registration:
-      return fail(Code::no_space, "cannot {}: the LUN has no room for another key; {}", action,
-                  short_of_room);
+      return fail(
+          {Code::no_space,
+           fmt::format("cannot {}: the LUN has no room for another key; {}", action, short_of_room),
+           Cause::no_room_for_a_key});
     case no_such_unit:
       return fail(Code::not_found, "cannot {}: the target shows this initiator no such LUN",
                   action);

@@ -1,17 +1,8 @@
 #include "tests/simulation/scenarios/fleet.h"
 
 namespace atsfs::sim {
-namespace {
 
-ClusterOptions options_of(uint64_t seed, bool has_tickets) {
-  ClusterOptions options = small_cluster(seed, Fleet::hosts);
-  if (!has_tickets) options.format.features = older_features - Features::of(Feature::tickets);
-  return options;
-}
-
-}  // namespace
-
-Fleet::Fleet(uint64_t seed, bool has_tickets) : Stage(options_of(seed, has_tickets)) {
+Fleet::Fleet(uint64_t seed) : Stage(small_cluster(seed, hosts)) {
   OpenedFile created = must(cluster.volume(0).create(root_directory, "image", {}));
   image = created.handle->id();
   write_as(*created.handle);
@@ -194,8 +185,6 @@ void Fleet::fail_writes_of_the_lease(bool fails) {
     return is_hit ? san::Treatment{san::Effect::medium_error} : san::Treatment{};
   };
 }
-
-void Fleet::upgrade() { must(cluster.volume(0).switch_on(Features::of(Feature::tickets))); }
 
 Stamped<LeaseRecord> Fleet::lease() {
   const Sector address = cluster.geometry().lease(image.index);

@@ -36,7 +36,7 @@ class Fleet : public Stage {
  public:
   static constexpr size_t hosts = 3;
 
-  explicit Fleet(uint64_t seed, bool has_tickets = true);
+  explicit Fleet(uint64_t seed);
 
   Qemu& start(size_t host, Locking locking, Credential credential);
   Qemu& boot(size_t host, Locking locking);  // and writes
@@ -64,7 +64,6 @@ class Fleet : public Stage {
   void rejoin(size_t host);
   void resume(Qemu& guest);
   void fail_writes_of_the_lease(bool fails);
-  void upgrade();
   Stamped<LeaseRecord> lease();
   void end();
 

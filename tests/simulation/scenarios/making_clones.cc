@@ -81,17 +81,6 @@ SCENARIO(a_snapshot_on_a_full_volume_keeps_nobody_from_hearing_that_it_is_full) 
   stage.finish({});
 }
 
-SCENARIO(a_volume_without_the_feature_refuses_clones_until_it_is_upgraded) {
-  ClusterOptions options = small_cluster(seed, 2);
-  options.format.features = Features::released() - Features::of(Feature::clones);
-  CloneStage stage(options);
-  require(failed_with(stage.cluster.run(stage.try_clone(1, "clone")), Code::unsupported), "P11",
-          "it was not refused");
-  stage.must(stage.cluster.volume(0).switch_on({}));
-  stage.must(stage.clone(1, "clone").verify());
-  stage.finish({});
-}
-
 // Deleting "base" makes the collector fill what "later" sees. A clone keeps the leaves that it has
 // read, so the fill must be in the checkpoint before the first clone, or never happen.
 SCENARIO(a_first_clone_meets_a_fill) {

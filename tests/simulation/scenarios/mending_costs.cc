@@ -91,14 +91,18 @@ SCENARIO(a_handoff_goes_on_beside_attributes_that_no_host_can_read) {
   site.finish();
 }
 
-SCENARIO(a_protection_from_before_the_upgrade_outlasts_its_lease) {
-  ClusterOptions options = with_menders(seed);
-  options.format.features = Features::released() - Features::of(Feature::dated_rights);
-  Stage stage(options);
+SCENARIO(an_image_with_full_attributes_and_no_lease_admits_no_writer) {
+  Stage stage(with_menders(seed));
   CheckedFile& file = stage.create(0, "template");
   const FileId id = file.id();
   stage.close(file);
-  stage.must(stage.cluster.volume(0).set_protected(id, true));
+  for (size_t bytes = 256, count = 0; bytes > 0; bytes /= 2) {
+    for (int attempt = 0; attempt < 32; ++attempt) {
+      std::ignore = stage.cluster.run(stage.cluster.volume(0).set_xattr(
+          id, fmt::format("user.{}", ++count), std::string(bytes, 'x'), XattrMode::any));
+    }
+  }
+  stage.must(stage.cluster.volume(0).handoff(id, "h0", HandoffMode::name_only));
   unmount(stage, 0);
   destroy(stage.referee, {stage.cluster.geometry().lease(id.index).value, 1}, Harm::noise);
   CheckedFile& rival = stage.open(1, "template");

@@ -62,32 +62,6 @@ SCENARIO(hosts_are_upgraded_one_at_a_time) {
   finish_upgraded(stage);
 }
 
-// Those of 0.2 refuse a record with a byte set that they do not know.
-SCENARIO(a_lease_has_no_new_field_until_its_feature_is_on) {
-  ClusterOptions options = small_cluster(seed, 2);
-  options.format.features = Features::of_the_format();
-  Stage stage(options);
-  CheckedFile& image = stage.create(0, "image");
-  stage.populate(image, 0, 1);
-  const FileId id = image.id();
-  auto uses_new_fields = [&] {
-    stage.must(stage.life(1).volume().handoff(id, "h1", HandoffMode::name_only));
-    const std::unique_ptr<Handle> reader = stage.must(stage.life(1).volume().open(id));
-    stage.must(reader->set_access(Access::shared));
-    stage.must(reader->close());
-    const Geometry& geometry = stage.cluster.geometry();
-    SectorBytes bytes;
-    stage.cluster.array().peek(geometry.lease(id.index), bytes);
-    constexpr size_t known_to_0_2 = 354;
-    return !is_all_zeros(std::span(bytes).subspan(known_to_0_2));
-  };
-  stage.must(image.close());
-  require(!uses_new_fields(), "format", "a field was written whose feature is off");
-  stage.must(upgrade(stage.life(0)));
-  require(uses_new_fields(), "format", "the feature changed nothing");
-  stage.finish();
-}
-
 // Holds one host's command number `step` in the fabric, counting reads too.
 void hold_command(Stage& stage, size_t host, uint64_t step, Duration duration) {
   const Geometry& geometry = stage.cluster.geometry();

@@ -200,28 +200,5 @@ SCENARIO(a_version_that_has_changed_is_not_dropped) {
   stage.end(0);
 }
 
-SCENARIO(planes_need_their_feature) {
-  ClusterOptions options = small_cluster(seed, 1);
-  options.format.features = Features::released() - Features::of(Feature::snapshots);
-  Stage stage(options);
-  PlaneDriver driver(stage.cluster, 0, script_with_every_step());
-  require(failed_with(stage.cluster.run(driver.play()), Code::unsupported), "format",
-          "a file got index blocks on a volume with no snapshots");
-  require(require_consistent(stage.cluster).blocks.in_maps == 0, "format", "it took a block");
-  driver.close();
-  stage.must(stage.cluster.volume(0).unlink(root_directory, PlaneDriver::file_name));
-  stage.finish({});
-}
-
-SCENARIO(a_host_that_lacks_snapshots_refuses_a_volume_that_has_them) {
-  PlanesStage stage(seed, script_with_every_step());
-  stage.must(stage.driver.play());
-  stage.must(stage.life(1).unmount());
-  stage.cluster.machine(1).mount.known_features =
-      Features::released() - Features::of(Feature::snapshots);
-  require(failed_with(stage.cluster.mount(1), Code::unsupported), "format", "it has mounted");
-  stage.end(0);
-}
-
 }  // namespace
 }  // namespace atsfs::sim

@@ -100,26 +100,6 @@ SCENARIO(a_guest_that_was_resumed_twice_outlives_a_restart) {
   story.end();
 }
 
-// Until then a lease does not say who has read the image.
-SCENARIO(no_guest_is_resumed_before_the_volume_is_upgraded) {
-  ClusterOptions options = small_cluster(seed, 2);
-  options.format.features = Features::of_the_format();
-  Story story(options);
-  CheckedFile& created = story.create(0, "image");
-  const std::unique_ptr<Handle> disk = story.must(story.life(0).volume().open(created.id()));
-  story.close(created);
-  story.must(disk->set_access(Access::exclusive));
-  story.take_over_and_rejoin();
-  auto resume = [&] { return story.cluster.run(story.life(0).volume().resume({disk.get()})); };
-  const std::optional<Refusal> refusal = resume();
-  require(refusal && refusal->error.message.contains("atsfs upgrade"), "resume",
-          "a guest was resumed with no proof");
-  story.must(story.life(0).volume().switch_on({}));
-  require(!resume(), "resume", "the upgrade did not let it go on");
-  story.must(disk->close());
-  story.end();
-}
-
 SCENARIO(a_rival_that_has_only_just_joined_is_named) {
   ClusterOptions options = small_cluster(seed, 3);
   options.mount_all = false;  // so that no slot has the rival's name when host 0 rejoins

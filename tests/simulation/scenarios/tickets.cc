@@ -22,18 +22,16 @@ SCENARIO(a_migration_writes_its_lease_twice) {
 }
 
 SCENARIO(a_left_over_target_is_refused) {
-  for (const bool has_tickets : {true, false}) {
-    for (const Locking locking : either_way) {
-      for (const size_t host : {1, 0}) {
-        Fleet fleet(seed, has_tickets);
-        Qemu &source = fleet.boot(0, locking), &target = fleet.start_target(host, source);
-        fleet.switch_over(source, target);
-        fleet.require_runs(source);
-        fleet.require_refused(target);
-        fleet.quit(source);
-        fleet.require_refused(target);
-        fleet.end();
-      }
+  for (const Locking locking : either_way) {
+    for (const size_t host : {1, 0}) {
+      Fleet fleet(seed);
+      Qemu &source = fleet.boot(0, locking), &target = fleet.start_target(host, source);
+      fleet.switch_over(source, target);
+      fleet.require_runs(source);
+      fleet.require_refused(target);
+      fleet.quit(source);
+      fleet.require_refused(target);
+      fleet.end();
     }
   }
 }
@@ -87,19 +85,17 @@ SCENARIO(the_ticket_of_a_holder_that_was_never_heard_is_refused) {
 }
 
 SCENARIO(no_write_precedes_a_new_ticket_that_the_array_has_failed) {
-  for (const bool has_tickets : {true, false}) {
-    Fleet fleet(seed, has_tickets);
-    Qemu &source = fleet.boot(0, Locking::off), &target = fleet.start_target(1, source);
-    fleet.switch_over(source, target);
-    fleet.fail_writes_of_the_lease(true);
-    std::ignore = fleet.go_on(source);
-    std::ignore = fleet.write(source);
-    fleet.fail_writes_of_the_lease(false);
-    require(fleet.write(source).has_value(), "migration", "the source stays refused");
-    fleet.lose(0);
-    fleet.require_refused(target);
-    fleet.end();
-  }
+  Fleet fleet(seed);
+  Qemu &source = fleet.boot(0, Locking::off), &target = fleet.start_target(1, source);
+  fleet.switch_over(source, target);
+  fleet.fail_writes_of_the_lease(true);
+  std::ignore = fleet.go_on(source);
+  std::ignore = fleet.write(source);
+  fleet.fail_writes_of_the_lease(false);
+  require(fleet.write(source).has_value(), "migration", "the source stays refused");
+  fleet.lose(0);
+  fleet.require_refused(target);
+  fleet.end();
 }
 
 SCENARIO(a_saved_guest_outlasts_tools_that_change_no_content) {
@@ -158,19 +154,17 @@ SCENARIO(a_daemon_that_stops_under_a_guest_enters_no_ticket) {
 }
 
 SCENARIO(a_disk_is_first_written_in_its_second_migration) {
-  for (const bool has_tickets : {true, false}) {
-    Fleet fleet(seed, has_tickets);
-    Qemu &first = fleet.boot(0, Locking::off), &second = fleet.start_target(1, first);
-    fleet.switch_over(first, second);
-    fleet.quit(first);
-    Qemu& third = fleet.start_target(2, second);
-    require(fleet.write(second).has_value(), "migration", "the second source was refused");
-    fleet.switch_over(second, third);
-    fleet.require_runs(third);
-    fleet.quit(third);
-    fleet.require_refused(second);
-    fleet.end();
-  }
+  Fleet fleet(seed);
+  Qemu &first = fleet.boot(0, Locking::off), &second = fleet.start_target(1, first);
+  fleet.switch_over(first, second);
+  fleet.quit(first);
+  Qemu& third = fleet.start_target(2, second);
+  require(fleet.write(second).has_value(), "migration", "the second source was refused");
+  fleet.switch_over(second, third);
+  fleet.require_runs(third);
+  fleet.quit(third);
+  fleet.require_refused(second);
+  fleet.end();
 }
 
 SCENARIO(the_next_name_lets_an_idle_guest_begin_its_hold_first) {
@@ -302,38 +296,9 @@ SCENARIO(a_second_boot_that_fails_costs_a_migration_nothing) {
   fleet.end();
 }
 
-SCENARIO(an_upgrade_draws_tickets_and_spares_a_migration) {
-  for (const Locking locking : either_way) {
-    Fleet fleet(seed, false);
-    Qemu &source = fleet.boot(0, locking), &target = fleet.start_target(1, source);
-    const LeaseRecord before = fleet.lease().record;
-    require(before.ticket == Ticket{} && before.good_since == Tenure{} &&
-                before.successor_host == HostTag{},
-            "format", "a field was written before its feature was on");
-    fleet.upgrade();
-    fleet.cluster.run_for(3s);
-    require(source.ticket() != Ticket{} && fleet.lease().record.ticket == source.ticket(),
-            "migration", "a running guest got no ticket");
-    fleet.switch_over(source, target);
-    fleet.require_runs(target);
-    fleet.require_refused(source);
-    fleet.end();
-  }
-}
-
-SCENARIO(before_the_upgrade_a_source_goes_on_in_a_new_tenure) {
-  Fleet fleet(seed, false);
-  Qemu& source = fleet.boot(0, Locking::off);
-  const Tenure at_the_switchover = fleet.lease().record.tenure;
-  fleet.require_runs(source);
-  require(fleet.lease().record.tenure > at_the_switchover, "P4",
-          "an older host would admit a left-over target");
-  fleet.end();
-}
-
 // A tool keeps the lease, so no new tenure begins.
-SCENARIO(a_pair_ends_when_its_source_goes_on_in_the_same_tenure) {
-  Fleet fleet(seed, false);
+SCENARIO(a_ticket_ends_when_its_source_goes_on_in_the_same_tenure) {
+  Fleet fleet(seed);
   Qemu &source = fleet.boot(0, Locking::off), &target = fleet.start_target(1, source);
   std::unique_ptr<Handle> tool = fleet.open_as_a_tool(0);
   fleet.must(tool->prepare_change());
@@ -358,17 +323,6 @@ SCENARIO(a_name_keeps_a_third_host_out_through_any_restarts) {
   fleet.restart_daemon(1);  // which does not bring it back
   fleet.write_as(*third);
   fleet.close(std::move(third));
-  fleet.end();
-}
-
-// Until then the lease does not say which host that slot was.
-SCENARIO(a_name_of_an_open_file_outlasts_any_restarts_before_the_upgrade) {
-  Fleet fleet(seed, false);
-  Qemu &source = fleet.boot(0, Locking::on), &target = fleet.start_target(1, source);
-  for (int restart = 0; restart < 5; ++restart) fleet.restart_daemon(1);
-  fleet.switch_over(source, target);
-  fleet.require_refused(fleet.start(2, Locking::on, Credential::needless()));
-  fleet.require_runs(target);
   fleet.end();
 }
 

@@ -11,9 +11,9 @@ constexpr size_t max_left_behind = 4;
 class Wandering : Fleet {
  public:
   explicit Wandering(uint64_t seed)
-      : Fleet(seed, seed % 3 != 0),
+      : Fleet(seed),
         dice_(seed),
-        has_tickets_(seed % 3 != 0),
+
         locking_(seed % 2 == 0 ? Locking::on : Locking::off),
         guest_(&boot(0, locking_)) {}
 
@@ -22,7 +22,7 @@ class Wandering : Fleet {
       const uint64_t choice = dice_.below(8);
       if (choice == 0) {
         boot_elsewhere();
-      } else if (choice == 1 && has_tickets_) {
+      } else if (choice == 1) {
         save_and_restore();
       } else {
         migrate();
@@ -91,15 +91,11 @@ class Wandering : Fleet {
     const uint64_t choice = dice_.below(8);
     if (choice == 0) restart_daemon(source.host);
     if (choice == 1) restart_daemon(target.host);
-    if (choice == 2 && has_tickets_ && source.host != target.host) {
+    if (choice == 2 && source.host != target.host) {
       lose(source.host);
       haunt();
       rejoin(source.host);
       resume(source);
-    }
-    if (choice == 3 && dice_.one_in(2) && !std::exchange(has_tickets_, true)) {
-      upgrade();
-      cluster.run_for(window());
     }
     require(write(source).has_value(), "migration", "a source lost its disk during the copy");
   }
@@ -128,7 +124,6 @@ class Wandering : Fleet {
   }
 
   Dice dice_;
-  bool has_tickets_;
   const Locking locking_;
   Qemu* guest_;
   std::vector<Qemu*> left_behind_;  // they are stale once the guest has written

@@ -1,0 +1,83 @@
+#!/usr/bin/python3
+"""Makes the stored volumes and streams in this folder, with programs built from the project's history.
+
+    tests/stored/make.py [NAME...]
+
+A volume is the directory of a simulated array. tests/stored_volumes.py says what each holds."""
+
+import lzma
+import os
+import subprocess
+import sys
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+sys.path += [str(Path(__file__).resolve().parents[2] / name) for name in ("tools", "tests", "tests/filesystem")]
+
+from lab import Lab
+from mounted import doomed
+from older_programs import built_from
+from stored_volumes import FIRST, FOLDER, SECOND, SIZE, VOLUMES, StoredVolume, unsettled
+
+
+def fill(lab: Lab, volume: StoredVolume) -> None:
+    (folder := lab.hosts[0].mount / "vms").mkdir()
+    image = folder / "disk"
+    for name, content in ("first", FIRST), ("second", SECOND):
+        with open(os.open(image, os.O_WRONLY | os.O_CREAT), "wb") as file:
+            file.write(content)
+        if volume.has_snapshots:
+            lab.atsfs("snapshot", "create", f"{image}@{name}")
+    os.chown(image, 1111, 2222)
+    os.setxattr(image, "user.owner", b"tenant")
+    if volume.has_snapshots:
+        lab.atsfs("protect", image)
+    lab.wait_for_release("vms/disk")
+
+
+def send(lab: Lab, release: str) -> None:
+    for name, base in ("first", []), ("second", ["-i", "first"]):
+        command = [lab.hosts[0].program, "send", *base, lab.hosts[0].mount / f"vms/disk@{name}"]
+        (FOLDER / f"{release}-{name}.stream.xz").write_bytes(lzma.compress(subprocess.check_output(command)))
+
+
+def crash(lab: Lab) -> None:
+    """Each host has an open file whose blocks only its journal maps, and one that is deleted."""
+    with ExitStack() as stack:
+        for host in lab.hosts:
+            for name in "deleted", host.name:
+                file = stack.enter_context(doomed(host.mount / name))
+                os.write(file, unsettled(host.name))
+                os.fsync(file)
+                if name == "deleted":
+                    (host.mount / name).unlink()
+        for host in lab.hosts:
+            host.kill()
+    lab.san.fault("power-cut", lose="everything")
+    lab.san.clear()
+
+
+def make(name: str, volume: StoredVolume) -> None:
+    with tempfile.TemporaryDirectory() as directory, Lab(
+            directory, hosts=0, size=SIZE, grace="3s", stale_window="10m", bin_directory=built_from(volume.release),
+            format_options=["--max-hosts", "2" if volume.has_crashed else "4", "--max-files", "64"]) as lab:
+        lab.bin_directory = built_from(volume.mounted_by or volume.release)
+        lab.add_host()
+        lab.add_host()
+        fill(lab, volume)
+        if volume.has_crashed:
+            crash(lab)
+        else:
+            if volume.has_snapshots:
+                send(lab, volume.release)
+            lab.stop_hosts()
+        lab.san.stop()
+        parts = [path.name for path in lab.san.directory.iterdir() if path.name == "lun" or path.suffix == ".json"]
+        subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--mtime=@0", "--file", FOLDER / f"{name}.tar.xz",
+                        "--directory", lab.san.directory, *sorted(parts)], check=True)
+
+
+if __name__ == "__main__":
+    for each in sys.argv[1:] or VOLUMES:
+        make(each, VOLUMES[each])
