@@ -19,6 +19,7 @@ import pytest
 sys.path += [str(Path(__file__).resolve().parent / name) for name in ("filesystem", "guests", "storage", "known")]
 
 from cast import Cast
+from evidence import keep_logs
 from lab import Lab, scratch_parent
 
 # Hosts zero ahead, as shipped, unless a file of tests counts the array's commands or its space, or
@@ -32,6 +33,7 @@ NOT_YET_SHOWN_STEADY_WITH_IT = (
 )
 
 LOGS_SHOWN = 6  # with 48 hosts, all of them would bury the failure
+LAB_DIRECTORIES = set()
 
 
 def give_child_a_main_thread():
@@ -62,6 +64,8 @@ def lab_maker():
             directory = Path(tempfile.mkdtemp(prefix="atsfs-lab-", dir=scratch_parent()))
             directory.chmod(0o755)
             cleanup.callback(shutil.rmtree, directory, ignore_errors=True)
+            LAB_DIRECTORIES.add(directory)
+            cleanup.callback(LAB_DIRECTORIES.remove, directory)
             lab = cleanup.enter_context(Lab(directory, **options))
             cleanup.callback(report_hosts, lab)
             return lab
@@ -74,7 +78,16 @@ def report_hosts(lab):
     crashed = [host for host in lab.hosts if host.crashed()]
     for host in (crashed or lab.hosts)[:LOGS_SHOWN]:
         print(f"---- log of {host.name}\n{host.log_tail()}")
+    if crashed:
+        keep_logs(lab.directory)
     assert not crashed, f"crashed: {[host.name for host in crashed]}"
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    if (yield).get_result().failed:
+        for directory in LAB_DIRECTORIES:
+            keep_logs(directory)
 
 
 @pytest.fixture

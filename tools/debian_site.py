@@ -14,6 +14,7 @@ from pathlib import Path
 from debian_root import make_root
 from fetch_cache import cached
 from guest import KERNEL_ARGUMENTS
+from needs import EMULATOR, need
 from processes import on_emulator_cores, wait_until
 from san import San
 
@@ -73,6 +74,7 @@ def pristine_root():
 
 def make_image(directory):
     """Writes a host's files, its disk and root's key into `directory`."""
+    need(EMULATOR)
     root = directory / "root"
     subprocess.run(["cp", "--archive", pristine_root(), root], check=True)
     subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", directory / "key"], check=True)

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 from guest import Guest, build_initramfs
 from guest_image import BACKPORTS
+from needs import EMULATOR, need
 from processes import on_emulator_cores, program, wait_until
 
 NAME = "linux"
@@ -47,6 +48,7 @@ class KernelHost:
         """For each URL in `adapters` it gets a disk on an adapter of its own. As with Fibre Channel,
         the kernel then has no network stack to run, and the data moves by DMA.
         With `uses_kernel_paths`, atsfs treats open-iscsi's disks as it would Fibre Channel's."""
+        need(EMULATOR)
         devices = ["-nic", "user,model=virtio-net-pci"]
         for index, url in enumerate(adapters):
             devices += ["-drive", f"file={url},if=none,format=raw,id=path{index},"

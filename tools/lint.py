@@ -1,6 +1,6 @@
 """`./dev lint [FILE...]`: checks the style of the files named, or of the whole tree.
 
-All C++ must be formatted. Files that were added after BASELINE must also pass clang-tidy, flake8,
+All C++ must be formatted. Files that OLDER_FILES does not list must also pass clang-tidy, flake8,
 perlcritic or shellcheck, and mypy if they are Python and not tests.
 """
 
@@ -11,9 +11,10 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from lint_cache import LintCache
 from processes import ROOT
 
-BASELINE = "c9a541fd"
+OLDER_FILES = ROOT / "tools/older_files.txt"  # It only ever gets shorter.
 LANGUAGE_OF_SUFFIX = {".cc": "c++", ".h": "c++", ".pl": "perl", ".pm": "perl", ".py": "python", ".sh": "shell"}
 LANGUAGE_OF_INTERPRETER = {b"python3": "python", b"bash": "shell", b"sh": "shell"}
 
@@ -56,10 +57,15 @@ def checks(files: set[Path], new_files: set[Path]) -> Iterator[Command]:
         yield from checks_of_new_file(file)
 
 
-def passes(check: Command) -> bool:
+def passes(check: Command, cache: LintCache) -> bool:
+    receipt = cache.receipt_of(Path(check[-1])) if check[0] == "clang-tidy-19" else None
+    if receipt and receipt.exists():
+        return True
     done = subprocess.run(check, cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if done.returncode != 0:
         print(done.stdout, end="", flush=True)
+    elif receipt:
+        receipt.touch()
     return done.returncode == 0
 
 
@@ -75,11 +81,11 @@ def chosen(names: list[str], files: set[Path]) -> set[Path]:
 
 
 def main(names: list[str]) -> int:
-    untracked = files_from_git("ls-files", "--others", "--exclude-standard")
-    files = chosen(names or [str(ROOT)], files_from_git("ls-files") | untracked)
-    added = files_from_git("diff", "--name-only", "--find-renames", "--diff-filter=A", BASELINE)
+    every_file = files_from_git("ls-files", "--cached", "--others", "--exclude-standard")
+    files, cache = chosen(names or [str(ROOT)], every_file), LintCache(every_file)
+    new_files = every_file - set(map(Path, OLDER_FILES.read_text().splitlines()))
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        results = list(pool.map(passes, checks(files, added | untracked)))
+        results = list(pool.map(lambda check: passes(check, cache), checks(files, new_files)))
     print(f"lint: {results.count(False)} of {len(results)} checks found faults")
     return 0 if all(results) else 1
 

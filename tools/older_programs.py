@@ -3,6 +3,7 @@
 import fcntl
 import subprocess
 
+from needs import need
 from processes import ROOT
 
 LAST_RELEASE = "ed8c2640"
@@ -10,6 +11,7 @@ LAST_RELEASE = "ed8c2640"
 
 def built_from(revision, programs=("atsfs",)):
     """Returns the directory of the programs. Any number of processes may ask at once."""
+    need("an older release")
     commit = subprocess.check_output(
         ["git", "rev-parse", f"{revision}^{{commit}}"], cwd=ROOT, text=True
     ).strip()

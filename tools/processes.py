@@ -6,10 +6,11 @@ import socket
 import time
 from pathlib import Path
 
+from needs import EMULATOR, need
+
 ROOT = Path(__file__).resolve().parent.parent
-# The test runner sets these variables.
-EMULATOR_CORES = "ATSFS_EMULATOR_CORES"  # where emulated hosts are to run
-EMULATOR_NOTE = "ATSFS_EMULATOR_NOTE"  # a file that tells it that a test has started one
+EMULATOR_CORES = "ATSFS_EMULATOR_CORES"  # where emulated hosts are to run, as the test runner says
+EVIDENCE = "ATSFS_EVIDENCE"  # where a test that fails leaves its logs, for the runner to keep
 MOST_PORTS_HELD = 64
 
 _port_holders: list[socket.socket] = []
@@ -21,8 +22,7 @@ def program(name, bin_directory=None):
 
 def on_emulator_cores() -> list[str]:
     """The words before the command of an emulated host, whose daemon has deadlines in real time."""
-    if note := os.environ.get(EMULATOR_NOTE):
-        Path(note).touch()
+    need(EMULATOR)
     cores = os.environ.get(EMULATOR_CORES)
     return ["taskset", "-c", cores] if cores else []
 

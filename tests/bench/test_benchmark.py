@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.campaign
+
 BENCH = Path(__file__).resolve().parents[2] / "bench"
 
 

@@ -13,6 +13,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
+from needs import need
 from processes import ROOT, is_running, wait_until
 
 QEMU_USER = 64055
@@ -68,6 +69,7 @@ class LibvirtHost:
     `others` are its mounts of further volumes, by such paths."""
 
     def __init__(self, host, volume, isolates_qemu=False, tree=ROOT, others=None):
+        need("libvirt")
         self.host, self.own = host, host.directory / "libvirt"
         self.uri = f"qemu+unix:///system?socket={self.own}/run/libvirt/libvirt-sock"
         self._write_files(isolates_qemu, tree)

@@ -86,6 +86,7 @@ def takeovers(hosts):
 @pytest.mark.parametrize("fault", ["killed", "stalled"])
 @pytest.mark.parametrize("side", ["source", "target"])
 @pytest.mark.parametrize("step", STEPS)
+@pytest.mark.campaign
 def test_host_fails_during_a_handoff(make_fleet, disk, fault, side, step):
     fleet = make_fleet(hosts=3, stale_window=STALE_WINDOW)
     san, hosts = fleet.lab.san, fleet.lab.hosts

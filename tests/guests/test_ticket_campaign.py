@@ -6,6 +6,7 @@ import pytest
 from ticket_campaign import LAB, WAYS, journey_on, travel
 
 
+@pytest.mark.campaign
 @pytest.mark.parametrize("way", WAYS)
 def test_only_the_rightful_guest_writes_and_it_always_goes_on(make_fleet, way):
     with contextlib.ExitStack() as stack:

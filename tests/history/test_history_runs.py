@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from evidence import keep_folder
 from history import one_machine
 from history.checks.exports import check_exports
 from history.checks.small_files import DEAD, NAMING, check_open_files
@@ -20,6 +21,8 @@ from history.clients.users import BURST_WRITES, burst_times
 from history.faults import array_profiles
 from history.faults.schedule import EVERYONE, Fault, restart_in_power_cut
 from history.settings import Settings
+
+pytestmark = pytest.mark.campaign
 
 DEFAULTS = {"stale_window": 0, "region_size": ""}
 STALL_SECONDS = 90
@@ -60,12 +63,14 @@ def run(request):
 
     def start(settings, faults=None):
         verdict = one_machine.run(settings, folder, faults)
-        print(f"{verdict}\nThe records and the daemons' logs are in {folder}")
+        print(f"{verdict}\nThe records and the daemons' logs are in {folder}, or in the run's evidence")
         return verdict
 
     yield start
     if request.session.testsfailed == failures:
         shutil.rmtree(folder)
+    else:
+        keep_folder(folder)
 
 
 def passed(verdict):

@@ -7,6 +7,7 @@ from pathlib import Path
 from bare_qemu import blockdev
 from guest import PATIENCE_SECONDS
 from mounted import GiB
+from needs import need
 from processes import ROOT, program
 
 HERE = Path(__file__).parent
@@ -66,6 +67,7 @@ class Node:
 
 class Site:
     def __init__(self, cast, hosts=2):
+        need("Proxmox")
         self.cast, self.lab, self.vms = cast, cast.lab(hosts=hosts), []
         self.nodes = [Node(self, host) for host in self.lab.hosts]
         self.nodes[0].call("activate_storage")

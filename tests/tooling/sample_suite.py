@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from evidence import keep_logs
 from processes import on_emulator_cores
 
 
@@ -63,3 +64,10 @@ def test_spoils_the_exit():
 
 def test_hangs():
     time.sleep(600)
+
+
+def test_leaves_a_log(tmp_path):
+    (tmp_path / "h0").mkdir()
+    (tmp_path / "h0/log").write_text("its last words")
+    keep_logs(tmp_path)
+    pytest.fail("after its host spoke")

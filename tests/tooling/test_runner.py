@@ -5,6 +5,7 @@ import tempfile
 
 import pytest
 
+from needs import IN_THE_GATE
 from runner import catalogue, execution
 from runner.builds import presets_named_in, source_of
 from runner.costs import OF_A_NEW_FILE, Cost, Estimates, write_costs
@@ -22,6 +23,7 @@ def samples(expression):
 def run(tmp_path, monkeypatch, capsys):
     """run(tests) returns whether they passed, and the lines that were printed."""
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.delenv(IN_THE_GATE, raising=False)
 
     def run_them(tests):
         results = Results(tmp_path, [test.name for test in tests])
@@ -38,6 +40,20 @@ def test_a_good_run_ends_with_its_totals_and_keeps_its_timings(run, tmp_path):
     measured = Estimates(tmp_path / "costs.tsv")
     assert measured.of(f"{SAMPLES}::test_passes").emulates_a_host
     assert not measured.of(f"{SAMPLES}::test_is_known").emulates_a_host
+
+
+def test_the_gate_counts_no_test_that_needs_an_emulator(run, monkeypatch):
+    monkeypatch.setenv(IN_THE_GATE, "1")
+    has_passed, lines = run(samples("shares or passes"))
+    assert has_passed and lines[-2].endswith("--all gives them, and are not counted: 1")
+    assert lines[-1] == "5 passed, 0 failed, 0 skipped"
+
+
+def test_a_failure_keeps_its_logs_and_is_summed_up_at_the_end(run, tmp_path):
+    has_passed, lines = run(samples("leaves_a_log"))
+    (log,) = tmp_path.glob("sample_suite-*/evidence/*/h0.log")
+    assert not has_passed and log.read_text() == "its last words"
+    assert "after its host spoke" in "\n".join(lines[-6:])
 
 
 def test_only_tests_that_share_a_fixture_must_stay_together():

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from needs import EMULATOR
 from runner import catalogue
 from runner.costs import Cost
 from runner.jobs import Job
@@ -23,7 +24,8 @@ def mixed_jobs():
     for kind in dice.choices(["processes", "compute", "unit", "alone"], [20, 8, 2, 1], k=200):
         seconds, cores = dice.expovariate(1 / 30), dice.choice([0.1, 0.1, 0.5, 1, 1, 3, 40])
         is_emulated = kind == "processes" and dice.random() < 0.2
-        jobs.append(job_of(kind, Cost(seconds, seconds * cores, dice.choice([50, 300, 300, 3000]), is_emulated)))
+        memory_mib = dice.choice([50, 300, 300, 3000])
+        jobs.append(job_of(kind, Cost(seconds, seconds * cores, memory_mib, EMULATOR * is_emulated)))
     return [*jobs, job_of("processes", Cost(10, 1, 2 * MEMORY_MIB))]
 
 
@@ -79,6 +81,6 @@ def test_no_daemon_runs_on_the_cores_of_an_emulated_host(cores):
 
 
 def test_a_wide_job_does_not_wait_for_the_longest_emulated_host():
-    longest, wide = job_of("processes", Cost(900, 900, 0, True)), job_of("compute", Cost(100, 800, 0))
-    jobs = [longest, wide, job_of("processes", Cost(10, 10, 0, True)), job_of("processes", Cost(10, 10, 0))]
+    longest, wide = job_of("processes", Cost(900, 900, 0, EMULATOR)), job_of("compute", Cost(100, 800, 0))
+    jobs = [longest, wide, job_of("processes", Cost(10, 10, 0, EMULATOR)), job_of("processes", Cost(10, 10, 0))]
     assert all(longest in places for _, places in moments(jobs, 16))

@@ -23,11 +23,17 @@ class Test:
     kind: Kind
     shares_a_fixture: bool = False
     limit_seconds: float = 900
+    is_a_campaign: bool = False
     command: tuple[str, ...] = ()  # It passes if this succeeds. A test of pytest's has none.
 
     @property
     def file(self) -> str:
         return self.name.partition("::")[0]
+
+    @property
+    def may_be_in_the_gate(self) -> bool:
+        """It is, unless it turns out to need one of the things that needs.py names."""
+        return self.kind != "alone" and not self.is_a_campaign
 
 
 LINT = Test("lint", "compute", limit_seconds=3600, command=(sys.executable, "tools/lint.py"))

@@ -1,14 +1,15 @@
 """What each test costs, as an earlier run measured it. Only the schedule depends on these figures."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from needs import EMULATOR
 from processes import ROOT
 
 RECORDED = ROOT / "tests/costs.tsv"
-HEADING = "seconds\tCPU seconds\tMiB\temulates a host\ttest (written by `./dev costs`)"
+HEADING = "seconds\tCPU seconds\tMiB\tneeds\ttest (written by `./dev costs`)"
 OWN_ROW_SECONDS = 5  # Shorter cases of one function share a row.
 
 
@@ -17,7 +18,11 @@ class Cost:
     seconds: float
     cpu_seconds: float
     memory_mib: int
-    emulates_a_host: bool = False
+    needs: str = ""  # what the gate does not give it
+
+    @property
+    def emulates_a_host(self) -> bool:
+        return self.needs == EMULATOR
 
     @property
     def cores(self) -> float:
@@ -26,17 +31,23 @@ class Cost:
 
 
 OF_A_NEW_FILE = Cost(seconds=15, cpu_seconds=15, memory_mib=1024)
+OF_FINDING_ITS_NEED = Cost(seconds=1, cpu_seconds=0.5, memory_mib=256)
+
+
+def greatest_need(needs: Iterable[str]) -> str:
+    """An emulator counts most, since it books cores of its own."""
+    return max(needs, key=lambda need: (need == EMULATOR, need), default="")
 
 
 def in_turn(costs: Sequence[Cost]) -> Cost:
     return Cost(sum(cost.seconds for cost in costs), sum(cost.cpu_seconds for cost in costs),
-                max(cost.memory_mib for cost in costs), any(cost.emulates_a_host for cost in costs))
+                max(cost.memory_mib for cost in costs), greatest_need(cost.needs for cost in costs))
 
 
 def typical(costs: Sequence[Cost]) -> Cost:
     total = in_turn(costs)
     return Cost(total.seconds / len(costs), total.cpu_seconds / len(costs), total.memory_mib,
-                all(cost.emulates_a_host for cost in costs))
+                total.needs if all(cost.needs for cost in costs) else "")
 
 
 def grouped(costs: Mapping[str, Cost], separator: str) -> dict[str, Cost]:
@@ -48,9 +59,9 @@ def grouped(costs: Mapping[str, Cost], separator: str) -> dict[str, Cost]:
 
 
 def write_costs(path: Path, costs: Mapping[str, Cost]) -> None:
-    large = {name: cost for name, cost in costs.items() if cost.seconds >= OWN_ROW_SECONDS or cost.emulates_a_host}
+    large = {name: cost for name, cost in costs.items() if cost.seconds >= OWN_ROW_SECONDS or cost.needs}
     rows = large | grouped({name: cost for name, cost in costs.items() if name not in large}, "[")
-    lines = [f"{cost.seconds:.1f}\t{cost.cpu_seconds:.1f}\t{cost.memory_mib}\t{cost.emulates_a_host:d}\t{name}"
+    lines = [f"{cost.seconds:.1f}\t{cost.cpu_seconds:.1f}\t{cost.memory_mib}\t{cost.needs}\t{name}"
              for name, cost in sorted(rows.items())]
     path.write_text("\n".join([HEADING, *lines, ""]))
 
@@ -58,12 +69,14 @@ def write_costs(path: Path, costs: Mapping[str, Cost]) -> None:
 class Estimates:
     """A test with no row is taken to be like the other cases of its function, or else like its file."""
 
-    def __init__(self, path: Path = RECORDED) -> None:
+    def __init__(self, path: Path = RECORDED, in_the_gate: bool = False) -> None:
+        self._in_the_gate = in_the_gate
         rows = (line.split("\t") for line in path.read_text().splitlines()[1:])
-        recorded = {name: Cost(float(seconds), float(cpu_seconds), int(memory_mib), emulates == "1")
-                    for seconds, cpu_seconds, memory_mib, emulates, name in rows}
+        recorded = {name: Cost(float(seconds), float(cpu_seconds), int(memory_mib), needs)
+                    for seconds, cpu_seconds, memory_mib, needs, name in rows}
         self._costs = grouped(recorded, "::") | grouped(recorded, "[") | recorded
 
     def of(self, test: str) -> Cost:
         names = test, test.partition("[")[0], test.partition("::")[0]
-        return next((self._costs[name] for name in names if name in self._costs), OF_A_NEW_FILE)
+        cost = next((self._costs[name] for name in names if name in self._costs), OF_A_NEW_FILE)
+        return OF_FINDING_ITS_NEED if self._in_the_gate and cost.needs else cost

@@ -43,7 +43,7 @@ def listed(cores: Iterable[int]) -> str:
 
 
 class RunningJob:
-    """Keeps its files in `directory`, which is deleted unless something fails."""
+    """Keeps its files in a directory of its own. If something fails, the results get the evidence in it."""
 
     def __init__(self, job: Job, place: Place, results: Results) -> None:
         self.job, self._results = job, results
@@ -95,7 +95,7 @@ class RunningJob:
         for line in whole_lines:
             self._bytes_read += len(line)
             report = json.loads(line)
-            cost = Cost(report["seconds"], report["cpu_seconds"], as_mib(self._peak_pages), report["emulates_a_host"])
+            cost = Cost(report["seconds"], report["cpu_seconds"], as_mib(self._peak_pages), report["needs"])
             self._add(Result(report["name"], report["outcome"], report["output"], cost))
 
     def _add(self, result: Result) -> None:
@@ -114,7 +114,9 @@ class RunningJob:
             self._add(Result(name, "failed", f"It was not run to its end. {output}"))
         if trouble and not self._has_failed:
             self._results.fail(first.file, output)
-        elif not self._has_failed:
+        if trouble or self._has_failed:
+            self._results.keep(self._directory / "evidence", first.file)
+        else:
             # In the background, since a mount that a test has left behind could hold it up.
             subprocess.Popen(["rm", "-rf", "--one-file-system", self._directory],
                              stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -8,11 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from processes import EMULATOR_NOTE
+from needs import LEFT_TO_ALL, NEEDS_NOTE
+from processes import EVIDENCE
+from runner.costs import greatest_need
 
 # These fixtures outlive a test, but carry nothing from one test to the next.
 STATELESS_FIXTURES = {"pytestconfig", "tmp_path_factory", "zero_ahead"}
-GRAVEST_FIRST = ("failed", "xfailed", "skipped", "passed")
+GRAVEST_FIRST = ("failed", "left", "xfailed", "skipped", "passed")
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -39,6 +41,7 @@ def describe(item: pytest.Item) -> dict[str, object]:
     return {
         "name": item.nodeid,
         "kind": next((mark for mark in ("alone", "compute") if item.get_closest_marker(mark)), "processes"),
+        "is_a_campaign": bool(item.get_closest_marker("campaign")),
         "shares_a_fixture": bool(shared - STATELESS_FIXTURES),
         "limit_seconds": float(limit.args[0] if limit else item.config.getini("timeout")),
     }
@@ -50,6 +53,8 @@ def cpu_seconds() -> float:
 
 
 def outcome_of(report: pytest.TestReport) -> str:
+    if report.skipped and LEFT_TO_ALL in report.longreprtext:
+        return "left"
     return "xfailed" if report.skipped and hasattr(report, "wasxfail") else report.outcome
 
 
@@ -63,8 +68,9 @@ class JobReporter:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.reports: list[pytest.TestReport] = []
-        self.emulator_note = directory / "emulated"
-        os.environ[EMULATOR_NOTE] = str(self.emulator_note)
+        self.needs_note = directory / "needs"
+        os.environ[NEEDS_NOTE] = str(self.needs_note)
+        os.environ[EVIDENCE] = str(directory / "evidence")
 
     @pytest.hookimpl(trylast=True)  # after pytest has ordered them by their fixtures
     def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
@@ -77,7 +83,7 @@ class JobReporter:
     @pytest.hookimpl(hookwrapper=True)
     def pytest_runtest_protocol(self, item: pytest.Item) -> Iterator[None]:
         self.reports = []
-        self.emulator_note.unlink(missing_ok=True)
+        self.needs_note.write_text("")
         began, cpu_before = time.monotonic(), cpu_seconds()
         yield
         if not self.reports or self.reports[-1].when != "teardown":
@@ -89,7 +95,7 @@ class JobReporter:
             "output": story_of(self.reports) if outcome in ("failed", "skipped") else "",
             "seconds": time.monotonic() - began,
             "cpu_seconds": cpu_seconds() - cpu_before,
-            "emulates_a_host": self.emulator_note.exists(),
+            "needs": greatest_need(self.needs_note.read_text().splitlines()),
         }
         with open(self.directory / "reports", "a") as reports:
             print(json.dumps(report), file=reports)

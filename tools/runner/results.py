@@ -1,6 +1,8 @@
 """The account of one run. It prints each failure at once, and keeps it in a file."""
 
 import re
+import shutil
+import tempfile
 import time
 from collections import Counter
 from collections.abc import Iterable
@@ -10,13 +12,14 @@ from pathlib import Path
 from runner.costs import Cost, write_costs
 
 CHARACTERS_SHOWN = 4000  # of each end of a failure's output
+GIST_LINES, GIST_WIDTH = 4, 200
 PROGRESS_SECONDS = 60
 
 
 @dataclass(frozen=True)
 class Result:
     name: str
-    outcome: str  # passed, failed, skipped or xfailed
+    outcome: str  # passed, failed, skipped, xfailed, or left (to --all)
     output: str = ""
     cost: Cost | None = None
 
@@ -25,6 +28,13 @@ def shortened(text: str) -> str:
     if len(text) <= 2 * CHARACTERS_SHOWN:
         return text
     return f"{text[:CHARACTERS_SHOWN]}\n[...]\n{text[-CHARACTERS_SHOWN:]}"
+
+
+def gist_of(output: str) -> str:
+    """The first lines of pytest's error, or else the last of the output. A log may keep only a run's end."""
+    lines = output.splitlines()
+    errors = [line for line in lines if line.startswith("E  ")]
+    return "".join(f"  {line[:GIST_WIDTH]}\n" for line in errors[:GIST_LINES] or lines[-GIST_LINES:])
 
 
 class Results:
@@ -57,8 +67,12 @@ class Results:
         path = self.directory / f"failure-{len(self._failures) + 1}-{label}.txt"
         output = output.encode(errors="replace").decode()
         path.write_text(f"{name}\n{output}\n")
-        self._failures.append(f"FAILED {name}\n  see {path}")
-        print(f"==== {self._failures[-1]}\n{shortened(output)}\n====", flush=True)
+        self._failures.append(f"FAILED {name}\n{gist_of(output)}  see {path}")
+        print(f"==== FAILED {name}\n{shortened(output)}\n====", flush=True)
+
+    def keep(self, evidence: Path, file: str) -> None:
+        if evidence.exists():
+            shutil.move(evidence, tempfile.mkdtemp(prefix=f"{Path(file).stem}-", dir=self.directory))
 
     def show_progress(self, jobs_running: int) -> None:
         if time.monotonic() - self._last_progress >= PROGRESS_SECONDS:
@@ -75,6 +89,8 @@ class Results:
             print(failure)
         print(f"It took {self._elapsed():.0f} s. The timings are in {self.directory}.")
         print(f"Tests of known issues that went wrong as expected, and are not counted: {self._outcomes['xfailed']}")
+        if left := self._outcomes["left"]:
+            print(f"Tests that need what only --all gives them, and are not counted: {left}")
         print(f"{self._outcomes['passed']} passed, {len(self._failures)} failed, {self._outcomes['skipped']} skipped")
         return not self._failures
 
