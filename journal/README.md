@@ -174,6 +174,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Two faults of the emulator that looked like ours](test-guests.md)
 - [Budgets by count](budgets.md)
 - [One queue for all tests](test-queue.md)
+- [A gate, and the rest](the-gate.md)
 - [Quotas with no ledger, and protection in the lease](quotas.md)
 
 ## The code

@@ -1,7 +1,8 @@
-"""`./dev lint [FILE...]`: checks the style of the files named, or of the whole tree.
+"""`./dev lint [--quick] [FILE...]`: checks the style of the files named, or of the whole tree.
 
 All C++ must be formatted. Files that OLDER_FILES does not list must also pass clang-tidy, flake8,
-perlcritic or shellcheck, and mypy if they are Python and not tests.
+perlcritic or shellcheck, and mypy if they are Python and not tests. With --quick, clang-tidy passes
+over a file that has passed before, even if its headers have changed since.
 """
 
 import os
@@ -57,15 +58,16 @@ def checks(files: set[Path], new_files: set[Path]) -> Iterator[Command]:
         yield from checks_of_new_file(file)
 
 
-def passes(check: Command, cache: LintCache) -> bool:
-    receipt = cache.receipt_of(Path(check[-1])) if check[0] == "clang-tidy-19" else None
-    if receipt and receipt.exists():
+def passes(check: Command, cache: LintCache, is_quick: bool) -> bool:
+    file = Path(check[-1]) if check[0] == "clang-tidy-19" else None
+    if file and cache.receipt_of(file, with_headers=not is_quick).exists():
         return True
     done = subprocess.run(check, cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if done.returncode != 0:
         print(done.stdout, end="", flush=True)
-    elif receipt:
-        receipt.touch()
+    elif file:
+        cache.receipt_of(file).touch()
+        cache.receipt_of(file, with_headers=False).touch()
     return done.returncode == 0
 
 
@@ -80,12 +82,13 @@ def chosen(names: list[str], files: set[Path]) -> set[Path]:
     return found
 
 
-def main(names: list[str]) -> int:
+def main(arguments: list[str]) -> int:
+    is_quick, names = "--quick" in arguments, [name for name in arguments if name != "--quick"]
     every_file = files_from_git("ls-files", "--cached", "--others", "--exclude-standard")
     files, cache = chosen(names or [str(ROOT)], every_file), LintCache(every_file)
     new_files = every_file - set(map(Path, OLDER_FILES.read_text().splitlines()))
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        results = list(pool.map(lambda check: passes(check, cache), checks(files, new_files)))
+        results = list(pool.map(lambda check: passes(check, cache, is_quick), checks(files, new_files)))
     print(f"lint: {results.count(False)} of {len(results)} checks found faults")
     return 0 if all(results) else 1
 

@@ -15,7 +15,7 @@ from pathlib import Path
 from fetch_cache import CACHE
 from processes import ROOT
 
-SETTINGS = (".clang-tidy", "CMakeLists.txt", "CMakePresets.json", "tools/lint.py", "tools/packages.txt")
+SETTINGS = (".clang-tidy", "CMakeLists.txt", "CMakePresets.json", "tools/lint.py")
 
 
 @functools.cache
@@ -37,10 +37,10 @@ class LintCache:
             (root / name).read_bytes() for name in SETTINGS)
         directory.mkdir(parents=True, exist_ok=True)
 
-    def receipt_of(self, file: Path) -> Path:
-        """It exists if the file has passed as it now is."""
+    def receipt_of(self, file: Path, with_headers: bool = True) -> Path:
+        """It exists if the file has passed as it now is: beside these headers, or else beside any."""
         digest = hashlib.sha256(self._settings + bytes(file))
-        for reached in sorted(self._reached_from(file)):
+        for reached in sorted(self._reached_from(file) if with_headers else [file]):
             digest.update(bytes(reached) + hashlib.sha256(self._texts[reached]).digest())
         return self._directory / digest.hexdigest()
 

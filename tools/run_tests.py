@@ -13,7 +13,7 @@ from needs import IN_THE_GATE
 from older_programs import LAST_RELEASE, built_from
 from processes import ROOT
 from runner.builds import build_for, needs_a_slow_build
-from runner.catalogue import LINT, PYTEST, Test, pytest_tests, unit_tests
+from runner.catalogue import LINT, PYTEST, QUICK_LINT, Test, pytest_tests, unit_tests
 from runner.costs import RECORDED, Estimates
 from runner.execution import run_jobs
 from runner.jobs import make_jobs
@@ -61,7 +61,7 @@ def quick(arguments: list[str]) -> bool:
         is_short = estimates.of(test.name).seconds <= QUICK_SECONDS[test.kind] or test.name == QUICK_CAMPAIGN
         return is_short and not needs_a_slow_build(test.name.partition("[")[0])
 
-    return run("quick", [LINT, *unit_tests("build"), *filter(is_quick, pytest_tests())], in_the_gate=True)
+    return run("quick", [QUICK_LINT, *unit_tests("build"), *filter(is_quick, pytest_tests())], in_the_gate=True)
 
 
 def soak(arguments: list[str]) -> bool:

@@ -376,6 +376,8 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Faults of tests
 
+- [Three tests judged by shares of a processor](tests-judged-by-processor-time.md)
+- [The guide's test failed although every step had passed](the-guide-had-a-stopwatch.md)
 - [One of the guide's hosts did not boot](emulated-host-does-not-boot.md)
 - [The mount's fuzzer took a joiner's objection for damage](fuzzer-and-the-superblock.md)
 - [A history on a full volume blames a host for a wait after the load has ended](history-counts-a-wait-after-its-end.md)
@@ -441,6 +443,7 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Features of virtio-blk
 
+- [A UEFI guest on a socket could not load a file of over 31.5 MiB](uefi-could-not-load-a-large-file.md)
 - [A pause or a migration failed the writes that waited for space](pause-fails-a-waiting-write.md)
 - [A guest that is migrated before it has heard of a resize is never told](resize-untold-after-a-migration.md)
 - [A guest on a socket was never told of a resize](resize-untold-after-a-reconnection.md)

@@ -50,7 +50,9 @@ Task<> wait_for_turn(Request request, size_t entries) {
   EventLoop& loop = request.filesystem.host.loop();
   const Duration wait =
       request.filesystem.files.quota().take_turn(request.user(), entries, loop.now());
-  if (wait > Duration{}) co_await loop.sleep(wait);
+  if (wait == Duration{}) co_return;
+  reached("lock_call_waited_for_its_turn");
+  co_await loop.sleep(wait);
 }
 
 // A QEMU whose migration has failed for a fence locks and tests its bytes again, and aborts if it

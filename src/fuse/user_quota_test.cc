@@ -42,6 +42,16 @@ TEST(UserQuota, BoundsQemusLocksOfOneFileAndOfAll) {
   EXPECT_FALSE(files.back().is_used_up(greedy, Kind::qemus_lock));
 }
 
+TEST(UserQuota, AUserHasAThirdOfAMillionEntriesWalkedInASecond) {
+  UserQuota quota;
+  const Instant began{1h};
+  int64_t entries = 0;
+  for (Instant now = began; now < began + 10s; entries += 5000) {
+    now += quota.take_turn(greedy, 5000, now);
+  }
+  EXPECT_EQ(entries, 3'400'000);  // with those of the first burst
+}
+
 TEST(UserQuota, CallsOnACrowdedFileWaitAndNoOthers) {
   UserQuota quota;
   const Instant now{1h};

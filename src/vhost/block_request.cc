@@ -14,7 +14,8 @@ using Kind = BlockRequest::Kind;
 // With its header and status, a request fits QEMU's default ring even without an indirect table.
 constexpr uint32_t max_segments = 126;
 constexpr uint32_t max_segment_bytes = 256 * KiB;
-constexpr uint64_t max_data_bytes = max_segments * max_segment_bytes;
+// Those two bind only a driver that accepts them. UEFI's does not, and sends this much at once.
+constexpr uint64_t max_data_bytes = GiB;
 // As much as Linux puts in one request: a trim of a whole disk costs a round trip for each.
 constexpr uint64_t max_discard_bytes = 4 * GiB - block_bytes;
 constexpr uint64_t max_zeroes_bytes = 64 * MiB;

@@ -170,19 +170,20 @@ def test_scrapes_that_come_together_share_their_snapshots(cast):
     user.do("def lock():\n set_lock(os.open('file', os.O_RDONLY), fcntl.F_RDLCK, 100); os.write(done, b'x'); time.sleep(600)")
     user.do("for _ in range(200): in_child(lock); os.read(wait, 1)")
     user.do(f"connect = lambda: socket.create_connection(('127.0.0.1', {port}))")
-    cpu = lambda: int(Path(f"/proc/{host.pid}/task/{host.pid}/schedstat").read_text().split()[0])
 
-    def cost_of_scrapes(at_once):
-        before = cpu()
+    def snapshots_for_scrapes(at_once):
+        """Each snapshot has its own age of the heartbeat, to the nanosecond."""
+        user.do("answers = set()")
         for _ in range(200 // at_once):
             user.do(f"clients = [connect() for _ in range({at_once})]")
             host.pause()
             user.do("for client in clients: client.send(b'GET /metrics HTTP/1.0\\r\\n\\r\\n')")
             host.resume()
-            assert user.ask("all(b'stopped_guests 0' in client.makefile('rb').read() for client in clients)")
-        return cpu() - before
+            user.do("answers.update(client.makefile('rb').read() for client in clients)")
+        assert user.ask("all(b'stopped_guests 0' in answer for answer in answers)")
+        return user.ask("len(answers)")
 
-    assert cost_of_scrapes(at_once=200) < cost_of_scrapes(at_once=1) / 4
+    assert snapshots_for_scrapes(at_once=200) < snapshots_for_scrapes(at_once=1) / 4
 
 
 def test_a_link_in_place_of_a_socket_does_not_hang_a_restart(cast):

@@ -88,16 +88,20 @@ def pause(host):
 
 
 @contextlib.contextmanager
-def tampering(host, call, how):
-    """With the next such system call of the daemon's own thread."""
-    command = ["strace", "-qqo/dev/null", f"-p{host.pid}", f"--trace={call}", f"--inject={call}:{how}:when=1"]
-    with subprocess.Popen(command) as tracer:
+def traced(host, *options):
+    """The daemon's own thread, by strace."""
+    with subprocess.Popen(["strace", f"-p{host.pid}", *options]) as tracer:
         try:
             status = Path(f"/proc/{host.pid}/status")
             wait_until(lambda: f"TracerPid:\t{tracer.pid}\n" in status.read_text(), "strace")
             yield
         finally:
             tracer.kill()
+
+
+def tampering(host, call, how):
+    """With the next such system call of the daemon's own thread."""
+    return traced(host, "-qqo/dev/null", f"--trace={call}", f"--inject={call}:{how}:when=1")
 
 
 @contextlib.contextmanager
@@ -404,18 +408,13 @@ def test_no_restart_waits_for_the_last_daemons_memory_to_be_unmapped(make_lab, w
 
 
 @pytest.mark.parametrize("without_guard", ["", "strangers_things_go_on_a_thread"])
-def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, without_guard):
+def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, tmp_path, without_guard):
+    """Whoever drops the last reference frees it. So that thread may drop none, by a close or an munmap."""
     lab = make_lab(hosts=0)
     host = add_host(lab, without_guard)
     size, memory = 1 << 30, os.memfd_create("guest-ram", os.MFD_ALLOW_SEALING)
     os.posix_fallocate(memory, 0, size)
     fcntl.fcntl(memory, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-    cpu = lambda: int(Path(f"/proc/{host.pid}/task/{host.pid}/schedstat").read_text().split()[0])
-    twin = os.memfd_create("twin")
-    os.posix_fallocate(twin, 0, size)
-    began = time.thread_time_ns()
-    os.close(twin)
-    whole = time.thread_time_ns() - began
     with connect(export(lab, host.mount)) as connection:
         table = struct.pack("IIQQQQ", 1, 0, 0, size, 0, 0)
         socket.send_fds(connection, [message(SET_MEMORY_TABLE, table)], [memory])
@@ -425,13 +424,16 @@ def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, w
         mapper, = host.children("atsfs-rings") or [host.pid]
         flags = re.search(r"guest-ram.*?VmFlags:(.*?)\n", Path(f"/proc/{mapper}/smaps").read_text(), re.S)
         assert "lo" not in flags[1].split(), "the guest's memory must stay free to be swapped"
-        own = cpu()
-    wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
-    # The daemon has a copy until its keeper has closed one.
-    wait_until(lambda: not has_open(host.pid, "guest-ram") and host.state(), "its last close")
-    wait_until(lambda: "closer" not in threads(host.pid), "the freeing")
-    own = cpu() - own
-    assert (own < whole / 2) == (not without_guard), (own, whole)
+        with traced(host, f"-qqyo{tmp_path}/trace", "--trace=close,close_range,dup2,dup3,munmap"):
+            connection.close()
+            wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
+            # The daemon has a copy until its keeper has closed one.
+            wait_until(lambda: not has_open(host.pid, "guest-ram") and host.state(), "its last close")
+            wait_until(lambda: "closer" not in threads(host.pid), "the freeing")
+            assert "guest-ram" not in Path(f"/proc/{host.pid}/maps").read_text() and host.state()
+    calls = (tmp_path / "trace").read_text().splitlines()
+    drops = [call for call in calls if re.search(rf"guest-ram|^close_range|^munmap\(\w+, {size}\)", call)]
+    assert calls and bool(drops) == bool(without_guard), drops
 
 
 @pytest.mark.parametrize("without_guard", ["", "log_never_blocks"])

@@ -413,15 +413,14 @@ CROWD = """if True:
 
 
 @pytest.mark.parametrize("without_guard", ["", "lock_calls_take_turns"])
-def test_a_user_who_crowds_a_file_gets_a_bounded_share(make_lab, monkeypatch, without_guard):
+def test_a_user_who_crowds_a_file_gets_a_bounded_share(make_lab, monkeypatch, tmp_path, without_guard):
+    """The unit tests of UserQuota hold the turns to their rate. This holds the daemon to the turns."""
     monkeypatch.setenv("ATSFS_REMOVE_GUARD", without_guard)
+    reached = Path(os.environ.get("ATSFS_REACHED_FILE", tmp_path / "reached"))
+    monkeypatch.setenv("ATSFS_REACHED_FILE", str(reached))
+    reached.touch()
     host = make_lab(hosts=1, bin_directory=ROOT / "build-hooks/bin").hosts[0]
     (host.mount / "base").touch(0o644)
-
-    def busy_and_all():
-        """Of the daemon's own thread. Its waits for a processor are left out."""
-        ran, queued, _ = Path(f"/proc/{host.pid}/schedstat").read_text().split()
-        return int(ran), time.monotonic_ns() - int(queued)
 
     with contextlib.ExitStack() as programs:
         # Root takes most of the locks, since it waits for no turn. They leave others their share.
@@ -431,11 +430,14 @@ def test_a_user_who_crowds_a_file_gets_a_bounded_share(make_lab, monkeypatch, wi
         greedy = programs.enter_context(program(CROWD, host.mount / "base", NOBODY, 4000, 1, cwd="/"))
         assert greedy.stdout.readline().split() == ["2048", str(errno.EAGAIN)]
         assert greedy.stdout.readline().split() == ["4", "unrefused"]
-        before = busy_and_all()
+        began = time.monotonic()
         print(file=greedy.stdin, flush=True)
         assert greedy.stdout.readline() == "over\n"
-        busy, whole = (after - earlier for after, earlier in zip(busy_and_all(), before))
-    assert (busy < whole / 3) == (not without_guard), (busy, whole)
+        took = time.monotonic() - began
+    assert ("lock_call_waited_for_its_turn" in reached.read_text()) == (not without_guard)
+    # No machine is too quick or too slow for this: the daemon may not answer before the last turn.
+    calls, entries, seconds_for_an_entry, burst = 32 * 8, 4096 + 1100 + 2048, 3e-6, 0.2
+    assert without_guard or took >= calls * entries * seconds_for_an_entry - burst
 
 
 QUEUE = """if True:

@@ -271,12 +271,10 @@ def story():
         yield Story(Site(stack, image, directory), packages)
 
 
-@pytest.mark.alone  # its hosts have one emulated processor each, and it must end in time
 @pytest.mark.timeout(3000)
 def test_an_operator_follows_the_guide(story):
     try:
         story.set_up()
-        began = time.monotonic()
         story.start_and_migrate()
         story.grow()  # first, since multipathd would turn away a returning path for its size
         story.reboot_with_a_late_path()
@@ -287,4 +285,3 @@ def test_an_operator_follows_the_guide(story):
         together(report, story.hosts)
         raise
     assert story.guide.not_run == set()
-    assert time.monotonic() - began < 1500

@@ -31,7 +31,7 @@ BUDGETS = {
     "docs/storage.md": 3470,
     "docs/takeover.md": 970,
     "docs/tenants.md": 510,
-    "docs/testing.md": 1140,
+    "docs/testing.md": 1380,
 }
 
 

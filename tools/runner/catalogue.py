@@ -37,6 +37,7 @@ class Test:
 
 
 LINT = Test("lint", "compute", limit_seconds=3600, command=(sys.executable, "tools/lint.py"))
+QUICK_LINT = Test("lint", "compute", limit_seconds=3600, command=(*LINT.command, "--quick"))
 
 
 def pytest_tests(*arguments: str) -> list[Test]:

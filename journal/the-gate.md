@@ -1,0 +1,27 @@
+# A gate, and the rest
+
+**Problem.** The whole suite took 47 to 58 minutes on 32 cores. So it seldom ran on the commit that was submitted, and CI then failed in one to three of its 5,900 tests.
+
+## How to divide the tests
+
+| Option | Verdict |
+|---|---|
+| By recorded time, or by past failures | Not built. A test would leave the gate for being slow or for finding bugs. |
+| A mark on each test, for each kind | Begun. A search through the tests' helpers found over 60 files to mark. It was wrong wherever a fixture's parameter chooses the emulator, as in `test_kernel_memory.py`. A new test could forget its mark. |
+| By what a file imports | Not built. `test_restart.py` would leave the gate for one of its 39 tests. |
+| The tool that starts the slow thing ends the test | **Chosen.** It is exact, and needs no upkeep. Such a test wastes its set-up, about a second. |
+
+Campaigns start nothing special, so they have a mark.
+
+## The lint
+
+clang-tidy took 78 minutes of processor time on 486 files, in every run, `./dev quick` included. A pass is now filed under a hash of the file and of the headers that it reaches.
+The compiler could list those headers, but a header that is linted by itself has no command line. So an include stands for every file whose path ends so, which can only lint too much.
+One common header still costs most of those minutes, so `./dev quick` looks only at files whose own text is new.
+A change to a system header is not noticed; delete the cache after an upgrade of the libraries.
+
+The files that are exempt were found by a comparison with an old commit. They are now a list, so the gate needs no history.
+
+## Evidence
+
+CI keeps only the end of a run's output. The last failure of a libvirt test left nothing there but its name. So the summary now repeats the first lines of each error.
