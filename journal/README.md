@@ -110,6 +110,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Seeing a migration's connection without a poll](seeing-a-connection.md)
 - [The last bugs of tickets](last-bugs-of-tickets.md)
 - [Restarting a dead host's domains](restarting-domains.md)
+- [The fence guards each change of a VM's record](fenced-vm-records.md)
+- [In a stall, only the disk may wait](only-the-disk-waits.md)
 - [Migrations of real guests under faults](ticket-campaign.md)
 - [The plug-in for Proxmox VE](proxmox-plug-in.md)
 - [swtpm is a guest](tpm-state.md)

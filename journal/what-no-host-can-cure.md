@@ -32,6 +32,12 @@ The kernel [serves a cached page without asking](bugs/cached-pages-outlast-a-pau
 A QEMU opens a file only to read, takes no lock, and writes another file. If the second is an overlay of the first, it must be refused. If it is a backup appliance's own disk, it must not.
 The link [may exist only in QEMU's memory](bugs/overlay-without-locks.md), so the calls and the bytes are the same. **It assumes** that such appliances must work. Test: `test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk`.
 
+## A disk from other storage, plugged in just before a death
+
+In one history a host dies. In the other its VM is first given a disk from other storage, and the host dies before the hook has heard of it. libvirt [calls no hook for that](bugs/disk-from-another-volume.md), and the disk's requests pass no daemon, so the LUN is the same in both.
+A recovery must boot the VM in the first, and must not in the second. Once the kept XML has such a disk, every recovery is refused. An independent review of the design looked for a way round this, and found none.
+**It assumes** that unchanged VMs must be restarted, and that the operator's own lock driver for libvirt is not replaced. Test: `test_a_domain_is_not_booted_without_a_disk_that_it_has_just_got_from_other_storage`.
+
 ## An owner's copy has no limit
 
 An owner reads a limited image and writes a new file. In one history the new file is its copy, and in the other it is a new disk, which must not get a limit that nobody set. The bytes may go through a pipe, another host or a cipher, so the calls are the same.

@@ -42,8 +42,8 @@ def send(snapshot, base=None):
 
 
 def try_receive(image, stream, *options):
-    """Its exit code, and what it said."""
-    done = subprocess.run([program("atsfs"), "receive", image, *options], input=stream, capture_output=True)
+    """Its exit code, and what it said. A full stream may replace the image."""
+    done = subprocess.run([program("atsfs"), "receive", "--force", image, *options], input=stream, capture_output=True)
     return done.returncode, done.stderr.decode()
 
 

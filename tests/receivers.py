@@ -29,7 +29,7 @@ class Receiver:
 
     def __init__(self, image, stream):
         self.last = stream[-1:]
-        self.process = subprocess.Popen([program("atsfs"), "receive", image], stdin=subprocess.PIPE,
+        self.process = subprocess.Popen([program("atsfs"), "receive", "--force", image], stdin=subprocess.PIPE,
                                         stderr=subprocess.PIPE)
         self.process.stdin.write(stream[:-1])
         self.process.stdin.flush()

@@ -62,7 +62,7 @@ class Host:
         self.directory.mkdir(parents=True, exist_ok=True)
         if not device_number(self.mount):
             self.mount.mkdir(exist_ok=True)
-        command = [self.program, "mount", self.url, self.mount, "--host", self.name]
+        command = [self.program, "mount", self.url, self.mount, *["--host", self.name] * bool(self.name)]
         command += ["--run-directory", self.run_directory] if self.run_directory else []
         command += self.options
         if "--metrics" not in self.options:

@@ -11,6 +11,7 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Stale guests and migration
 
+- [A console log beside the disk failed a migration](console-log-fails-a-migration.md)
 - [Another writer on its host hid that a source went on](another-writer-hides-going-on.md)
 - [A guest that booted beside a writer could write after it](boot-beside-a-writer.md)
 - [`atsfs can-migrate` said yes on a fenced host](can-migrate-says-yes.md)
@@ -214,6 +215,14 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Commands: cp, ls, status and limit
 
+- [Ordinary settings were refused, and an empty host was not](settings-in-ordinary-forms.md)
+- [`info` named a VM that had left the disk](info-names-a-vm-that-has-left.md)
+- [A replica's snapshot had the time of its receipt](replica-has-the-time-of-its-receipt.md)
+- [`top` and the metrics hid the wait for a limit](top-hides-the-wait-for-a-limit.md)
+- [A restored disk was billed to nobody](restored-disk-is-billed-to-nobody.md)
+- [`status` was ok beside a guest that an error had paused](status-is-ok-beside-a-paused-guest.md)
+- [A full stream replaced another customer's image](receive-replaces-an-unrelated-image.md)
+- [The guide's job backed up a disk that its VM had left](nightly-job-backs-up-an-abandoned-disk.md)
 - [`atsfs receive` gave up while it waited for space](receive-gives-up-at-an-interruption.md)
 - [An owner's copy sheds an image's limit](an-owners-copy-sheds-the-limit.md)
 - [`cp` made a torn copy of a source that an open for reading had truncated](cp-misses-a-truncating-open.md)
@@ -378,6 +387,7 @@ Below, each is in one family, and the largest family comes first. The families a
 
 - [Three tests judged by shares of a processor](tests-judged-by-processor-time.md)
 - [The guide's test failed although every step had passed](the-guide-had-a-stopwatch.md)
+- [A test saved its guest before the hook had noted the ticket](test-saves-before-the-hook-has-marked.md)
 - [One of the guide's hosts did not boot](emulated-host-does-not-boot.md)
 - [The mount's fuzzer took a joiner's objection for damage](fuzzer-and-the-superblock.md)
 - [A history on a full volume blames a host for a wait after the load has ended](history-counts-a-wait-after-its-end.md)

@@ -8,8 +8,8 @@ Found by an independent test of clients.
 
 **Fix.** It finds each such file first, and only then asks the daemon whether the guest still holds the disk.
 
-That left a gap between the answer and the unlink. So the file is first renamed, and put back if it is not the one that was found.
+That left a gap between the answer and the unlink. A rename that could be undone closed it at first. Now [the fence guards each change](../fenced-vm-records.md).
 
-**Cost.** One question to the daemon and one rename for each file that is removed.
+**Cost.** Two questions to the daemon for each file that is removed.
 
-**Test.** `tests/guests/test_stalled_follower.py` and `tests/filesystem/test_dropped_definitions.py`.
+**Test.** `tests/guests/test_stalled_follower.py` and `tests/filesystem/test_fenced_vm_records.py`.

@@ -61,7 +61,7 @@ groups:
         expr: atsfs_waiting_images > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Requests of this host's guests wait, and atsfs top names the images. See: A full volume"}
+        annotations: {summary: "Requests of this host's guests wait or have paused them, and atsfs top names the images. See: A full volume"}
       - alert: AtsfsDamageWasMet
         expr: increase(atsfs_damage_met_total[1h]) > 0
         labels: {severity: critical}

@@ -1,5 +1,6 @@
 #include "cli/config.h"
 
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <filesystem>
@@ -15,6 +16,16 @@ std::string to_text(const toml::node& value) {
   return text.str();
 }
 
+// A list of URLs is the same as one text with commas.
+Result<std::string> urls_in(const toml::node& value) {
+  if (!value.is_array()) return to_text(value);
+  if (!value.is_homogeneous(toml::node_type::string))
+    return fail(Code::invalid, "a list of URLs needs one or more texts, each in quotes");
+  std::vector<std::string> urls;
+  for (const toml::node& url : *value.as_array()) urls.push_back(to_text(url));
+  return fmt::to_string(fmt::join(urls, ","));
+}
+
 Status apply_file(CLI::App& app, const std::string& file) {
   try {
     for (const auto& [key, value] : toml::parse_file(file)) {
@@ -27,7 +38,9 @@ Status apply_file(CLI::App& app, const std::string& file) {
         return fail(Code::invalid, "{}: give --{} on the command line, for one mount", file,
                     key.str());
       }
-      if (option->count() == 0) option->add_result(to_text(value))->run_callback();
+      const Result<std::string> text = option->check_name("URL") ? urls_in(value) : to_text(value);
+      if (!text) return fail(Code::invalid, "{}: {}", file, text.error().message);
+      if (option->count() == 0) option->add_result(*text)->run_callback();
     }
   } catch (const toml::parse_error& error) {
     return fail(Code::invalid, "{}, line {}: {}", file, error.source().begin.line, error.what());

@@ -46,7 +46,10 @@ Task<Result<Json>> FleetRates::read(size_t most_images) {
       CO_ASSIGN(paths_[image.file], co_await check::path_of(reader_, image.file.index));
     }
     rows.push_back(traffic_json(host, image.traffic));
-    rows.back().update({{"image", paths_[image.file]}, {"waited_seconds", image.waited_seconds}});
+    CO_ASSIGN(const Caps caps, co_await check::caps_of(reader_, image.file, paths_[image.file]));
+    rows.back().update({{"image", paths_[image.file]},
+                        {"waited_seconds", image.waited_seconds},
+                        {"limit", caps_to_json(caps)}});
   }
   co_return Json{{"hosts", hosts}, {"images", rows}};
 }

@@ -123,11 +123,12 @@ Status create_snapshots(const std::vector<std::filesystem::path>& targets, const
 }
 
 Status create_snapshot_of(int file, const std::filesystem::path& directory, const std::string& name,
-                          SnapshotIdentity identity) {
+                          SnapshotIdentity identity, WallTime taken) {
   ASSIGN(const uint64_t inode, inode_at(fmt::format("/proc/self/fd/{}", file)));
   TRY(call_through_fences(directory, {{"command", "snapshot-create"},
                                       {"name", name},
                                       {"identity", identity.value},
+                                      {"taken", taken.time_since_epoch().count()},
                                       {"inodes", {inode}}}));
   return ok();
 }

@@ -33,7 +33,7 @@ Status create_snapshots(const std::vector<std::filesystem::path>& targets, const
                         std::optional<SnapshotIdentity> identity = std::nullopt);
 // Of a file that has no name yet, on the volume of `directory`.
 Status create_snapshot_of(int file, const std::filesystem::path& directory, const std::string& name,
-                          SnapshotIdentity identity);
+                          SnapshotIdentity identity, WallTime taken);
 Status delete_snapshot(const SnapshotPath& snapshot);
 // Of a file, or of every file below a directory; with no name, all. Returns how many.
 Result<uint64_t> delete_snapshots(const std::filesystem::path& target,

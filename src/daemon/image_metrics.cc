@@ -12,13 +12,14 @@ constexpr Duration life_of_a_name = 5min;
 struct Counted {
   FileId file;
   ByOperation<Tally> tallies;
+  Duration at_limit;
   uint64_t requests = 0;
 };
 
-std::vector<Counted> busiest(const Activity& activity) {
+std::vector<Counted> busiest(const Activity& activity, Instant now) {
   std::vector<Counted> images;
   for (const auto& [file, meter] : activity.meters()) {
-    Counted image{file, meter.lock()->tallies()};
+    Counted image{file, meter.lock()->tallies(), meter.lock()->limiter.time_in_debt(now)};
     for (const Tally& tally : image.tallies) image.requests += tally.requests;
     if (image.requests > 0) images.push_back(image);
   }
@@ -40,16 +41,26 @@ std::vector<MetricFamily> ImageMetrics::families() {
                         MetricType::Counter};
   MetricFamily bytes{"atsfs_image_bytes_total", "Bytes of those that succeeded",
                      MetricType::Counter};
-  MetricFamily seconds{"atsfs_image_seconds_total", "Time that the daemon took over them",
-                       MetricType::Counter};
+  MetricFamily seconds{
+      "atsfs_image_seconds_total",
+      "Time that the daemon took over them, and on the mount their wait for a limit",
+      MetricType::Counter};
+  MetricFamily at_limit{"atsfs_image_at_limit_seconds_total",
+                        "Time for which an image's limit made any further request wait",
+                        MetricType::Counter};
   const Instant now = host_.loop().now();
   std::vector<FileId> to_name;
   auto known = std::exchange(names_, {});
-  for (const Counted& image : busiest(host_.activity())) {
+  for (const Counted& image : busiest(host_.activity(), now)) {
     const auto name = names_.insert(known.extract(image.file)).position;
     if (name == names_.end() || now - name->second.read_at > life_of_a_name)
       to_name.push_back(image.file);
     if (name == names_.end()) continue;
+    if (image.at_limit > 0s) {
+      at_limit.metric.push_back({.label = {{"image", name->second.label},
+                                           {"number", fmt::to_string(image.file.index.value)}},
+                                 .counter = {in_seconds(image.at_limit)}});
+    }
     for (size_t operation = 0; operation < operation_names.size(); ++operation) {
       const Tally& tally = image.tallies[operation];
       auto add = [&](MetricFamily& family, double value) {
@@ -64,7 +75,7 @@ std::vector<MetricFamily> ImageMetrics::families() {
     }
   }
   if (naming_.running() == 0) naming_.spawn(read_names(std::move(to_name)));
-  return {requests, bytes, seconds};
+  return {requests, bytes, seconds, at_limit};
 }
 
 Task<> ImageMetrics::read_names(std::vector<FileId> files) {

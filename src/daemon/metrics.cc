@@ -88,7 +88,8 @@ Families snapshot(Daemon& daemon, ImageMetrics& images) {
                  "Processes whose requests fail or wait until they are resumed or ended"}));
   families.push_back(to_family({"waiting_images", Reading::Kind::level,
                                 double(daemon.activity().long_waits(daemon.loop().now()).size()),
-                                "Images with a request that has waited for 5 s or more"}));
+                                "Images with a request that has waited for 5 s, also in a QEMU "
+                                "that its failure has paused"}));
   std::ranges::move(images.families(), std::back_inserter(families));
   return families;
 }

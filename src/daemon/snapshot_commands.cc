@@ -21,6 +21,7 @@ SnapshotCall call_of(Host* host, const Json& request) {
                     .is_repeated = is_repeated(request),
                     .lock_tables = std::bind_front(&Host::locks, host)};
   if (const auto identity = field<uint64_t>(request, "identity")) call.identity = {*identity};
+  if (const auto taken = field<int64_t>(request, "taken")) call.taken = WallTime(Duration(*taken));
   return call;
 }
 

@@ -6,6 +6,7 @@
 #include "daemon/clone_command.h"
 #include "daemon/daemon.h"
 #include "daemon/guest_commands.h"
+#include "daemon/record_commands.h"
 #include "daemon/snapshot_commands.h"
 #include "lease/file_records.h"
 
@@ -17,9 +18,11 @@ Task<Result<Json>> state(Daemon* daemon, Json) { co_return daemon->state(); }
 Task<Result<Json>> activity(Daemon* daemon, Json) {
   Json images = Json::array();
   for (const auto& [file, meter] : daemon->activity().meters()) {
-    Json image = {{"inode", file.inode_number()},
-                  {"caps", encode_caps(meter.lock()->limiter.caps())},
-                  {"waited_seconds", meter.lock()->long_wait(daemon->loop().now()) / 1s}};
+    Json image = {
+        {"inode", file.inode_number()},
+        {"caps", encode_caps(meter.lock()->limiter.caps())},
+        {"nanoseconds_at_limit", meter.lock()->limiter.time_in_debt(daemon->loop().now()).count()},
+        {"waited_seconds", meter.lock()->long_wait(daemon->loop().now()) / 1s}};
     for (size_t operation = 0; operation < operation_names.size(); ++operation) {
       const Tally tally = meter.lock()->tallies()[operation];
       image[std::string(operation_names[operation])] = {{"requests", tally.requests},
@@ -105,6 +108,7 @@ void add_volume_commands(Daemon& daemon) {
   daemon.add_command("state", std::bind_front(state, &daemon));
   daemon.add_command("activity", std::bind_front(activity, &daemon));
   add_guest_commands(daemon);
+  add_record_commands(daemon);
   add_clone_command(daemon);
   add_snapshot_commands(daemon);
   add_backup_commands(daemon);

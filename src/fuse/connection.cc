@@ -141,8 +141,8 @@ void Connection::process(const uint8_t* bytes, size_t size) {
   fuse_session_process_buf(session_, &request);
 }
 
-Task<> Connection::wait_for_cap(Opening& opening, uint64_t bytes) const {
-  return opening.file.queue.delay(bytes, *opening.handle, stopping);
+Task<> Connection::wait_for_cap(Opening& opening, Operation operation, uint64_t bytes) const {
+  return opening.file.queue.delay(operation, bytes, *opening.handle, stopping);
 }
 
 bool Connection::is_holding(const Opening& opening) const {

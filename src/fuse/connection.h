@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "fuse/kept_requests.h"
 #include "fuse/kernel_window.h"
+#include "guest/activity.h"
 #include "machine/process.h"
 #include "restart/notices.h"
 
@@ -51,7 +52,7 @@ class Connection {
   Task<> fail_unserved(Runtime& here, KeptRequests::Kept request, int error) const;
 
   // Returns at once unless the file has caps.
-  Task<> wait_for_cap(Opening& opening, uint64_t bytes) const;
+  Task<> wait_for_cap(Opening& opening, Operation operation, uint64_t bytes) const;
   // After a request has failed. True if it was held until a resume, and is to be made again.
   Task<bool> hold(Opening& opening, RequestNote& note);
   bool is_holding(const Opening& opening) const;

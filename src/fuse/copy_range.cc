@@ -13,8 +13,8 @@ constexpr Duration longest_call = 2s;
 constexpr uint64_t most_bytes_per_call = 2 * GiB;
 
 Task<Status> copy_piece(Connection& connection, RangeCopy copy, uint64_t skip, uint64_t length) {
-  co_await connection.wait_for_cap(copy.from, length);
-  co_await connection.wait_for_cap(copy.to, length);
+  co_await connection.wait_for_cap(copy.from, Operation::read, length);
+  co_await connection.wait_for_cap(copy.to, Operation::write, length);
   BufferPool::Buffer buffer(connection.filesystem.copy_buffers, copy.party, length);
   Runtime& runtime = connection.filesystem.host.loop();
   const Instant began = runtime.now();
@@ -44,7 +44,7 @@ Task<Result<uint64_t>> copy_step(Connection& connection, RangeCopy copy, uint64_
     if (!data) co_return data;
     if (*data > copy.from_offset) {
       const uint64_t length = std::min(*data - copy.from_offset, limit);
-      co_await connection.wait_for_cap(copy.to, 0);
+      co_await connection.wait_for_cap(copy.to, Operation::discard, 0);
       CO_TRY(co_await copy.to.handle->zero(copy.to_offset, length, ZeroMode::punch, false));
       co_return length;
     }

@@ -4,6 +4,11 @@
 #include <bit>
 
 namespace atsfs {
+namespace {
+
+constexpr Duration shortest_long_wait = 5s;
+
+}  // namespace
 
 void Tally::add(uint64_t request_bytes, Duration took, bool succeeded) {
   ++requests;
@@ -38,14 +43,44 @@ void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took,
   share.totals.requests_on_workers += thread != the_core;
 }
 
+void Activity::Meter::add_delay(Operation operation, Duration delay) {
+  std::scoped_lock lock(mutex_);
+  tallies_[size_t(operation)].time += delay;
+}
+
+void Activity::Meter::note_failure(const GuestDisk& disk, Instant now, uint64_t offset) {
+  std::scoped_lock lock(mutex_);
+  Failure& failure = failures_.try_emplace(&disk, now).first->second;
+  failure.last = now;
+  failure.offset = offset;
+}
+
+// What was under way as QEMU paused shows nothing. The repetition does, and any much later request.
+void Activity::Meter::note_success(const GuestDisk& disk, Instant began, uint64_t offset,
+                                   uint64_t bytes) {
+  std::scoped_lock lock(mutex_);
+  const auto found = failures_.find(&disk);
+  if (found == failures_.end()) return;
+  const Failure& failure = found->second;
+  const bool is_the_repetition = began >= failure.last && failure.offset - offset < bytes;
+  if (is_the_repetition || began >= failure.last + shortest_long_wait) failures_.erase(found);
+}
+
+void Activity::Meter::forget_failure(const GuestDisk& disk) {
+  std::scoped_lock lock(mutex_);
+  failures_.erase(&disk);
+}
+
 ByOperation<Tally> Activity::Meter::tallies() const {
   std::scoped_lock lock(mutex_);
   return tallies_;
 }
 
 Duration Activity::Meter::long_wait(Instant now) const {
-  const Duration wait = running_.empty() ? 0s : now - running_.front();
-  return wait >= 5s ? wait : 0s;
+  Instant oldest = running_.empty() ? now : running_.front();
+  std::scoped_lock lock(mutex_);
+  for (const auto& [disk, failure] : failures_) oldest = std::min(oldest, failure.first);
+  return now - oldest >= shortest_long_wait ? now - oldest : 0s;
 }
 
 std::vector<std::pair<Duration, FileId>> Activity::long_waits(Instant now) const {

@@ -17,6 +17,8 @@
 
 namespace atsfs {
 
+class GuestDisk;
+
 enum class Operation { read, write, sync, discard };
 inline constexpr std::array<std::string_view, 4> operation_names = {"read", "write", "sync",
                                                                     "discard"};
@@ -54,13 +56,19 @@ class Activity {
 
     void record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
                 ThreadId thread = the_core);
+    // A request's wait for the limit. The host's totals leave it out, since it is no fault.
+    void add_delay(Operation operation, Duration delay);
     ByOperation<Tally> tallies() const;
 
     // Around each request that the core serves. Only there can one wait for space or a peer.
     using Running = std::list<Instant>::iterator;
     Running begin_request(Instant now) { return running_.insert(running_.end(), now); }
     void end_request(Running request) { running_.erase(request); }
-    // Of its oldest request. Zero unless that is long enough for an operator to care.
+    // From any thread. QEMU pauses at a failed request, and keeps it until its guest is resumed.
+    void note_failure(const GuestDisk& disk, Instant now, uint64_t offset);
+    void note_success(const GuestDisk& disk, Instant began, uint64_t offset, uint64_t bytes);
+    void forget_failure(const GuestDisk& disk);
+    // Of its oldest request, here or in such a QEMU. Zero unless an operator would care.
     Duration long_wait(Instant now) const;
     void note_damage(Instant now) { activity_.note_damage(file_, now); }
 
@@ -72,6 +80,11 @@ class Activity {
     mutable std::mutex mutex_;
     ByOperation<Tally> tallies_;
     std::list<Instant> running_;
+    struct Failure {
+      Instant first, last;
+      uint64_t offset;  // of the last
+    };
+    std::map<const GuestDisk*, Failure> failures_;
   };
 
   std::shared_ptr<Meter> meter(FileId file);

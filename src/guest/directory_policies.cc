@@ -54,11 +54,6 @@ Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory) {
   co_return end == text.data() + text.size() ? bytes : 0;
 }
 
-Caps with_inherited(Caps own, Caps inherited) {
-  return {own.requests ? own.requests : inherited.requests,
-          own.bytes ? own.bytes : inherited.bytes};
-}
-
 bool DirectoryPolicies::is_fresh(Instant read_at) const {
   return runtime_.now() < read_at + freshness;
 }

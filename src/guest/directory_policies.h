@@ -24,7 +24,6 @@ struct Inherited {
 // What a file or a directory has of its own. 0 is none.
 Task<Result<Caps>> read_caps(Volume& volume, FileId file);
 Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory);
-Caps with_inherited(Caps own, Caps inherited);
 
 class DirectoryPolicies {
  public:

@@ -55,7 +55,7 @@ Task<Status> GuestDisk::serve_from_worker(ThreadId worker, GuestRequest& request
   const bool is_sent_and_could_be_refused = served.has_failed() && !front_end.holds_the_lease();
   if (served.is_done() || is_sent_and_could_be_refused) {
     const Status status = served.is_done() ? ok() : fail(served.error);
-    count(request, worker, here.now() - started, status);
+    count(request, worker, started, here.now(), status);
     co_return status;
   }
   if (request.workers_memory) request.workers_memory->drop();  // the core may wait for a peer
@@ -81,12 +81,15 @@ Task<Status> GuestDisk::serve_on_core(GuestRequest& request, FrontEnd& front_end
   const Instant started = core.now();
   const bool origin_has_a_session = request.origin.value <= queue_.workers().count();
   const ThreadId carrier = origin_has_a_session ? request.origin : the_core;
-  if (Handle* handle = front_end.handle()) handle->set_thread(carrier);
+  if (Handle* handle = front_end.handle()) {
+    handle->set_thread(carrier);
+    is_a_guests_ = handle->token().guest.credential.is_a_guests();
+  }
   const Activity::Meter::Running running = queue_.meter().begin_request(started);
   const Status status = co_await front_end.serve(request);
   queue_.meter().end_request(running);
   if (failed_with(status, Code::damaged)) queue_.meter().note_damage(core.now());
-  count(request, the_core, core.now() - started, status);
+  count(request, the_core, started, core.now(), status);
   if (status && carrier != the_core) {
     Handle* const handle = front_end.handle();
     lend(handle ? handle->shortcut() : nullptr);
@@ -112,11 +115,29 @@ void GuestDisk::lend(std::shared_ptr<Shortcut> shortcut) {
   lent_address_ = lent_.get();
 }
 
-void GuestDisk::count(GuestRequest& request, ThreadId thread, Duration took, const Status& status) {
+void GuestDisk::count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
+                      const Status& status) {
+  const Duration took = now - started;
   request.served_by = thread;
   request.took = took;
   if (failed_with(status, Code::interrupted)) return;  // it will be made again
   queue_.meter().record(request.operation, request.bytes, took, status.has_value(), thread);
+  if (!status || has_failed_.load(std::memory_order_relaxed))
+    watch_for_a_pause(request, started, now, status);
+}
+
+// A fence and damage have warnings of their own.
+void GuestDisk::watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
+                                  const Status& status) {
+  Activity::Meter& meter = queue_.meter();
+  if (status) {
+    meter.note_success(*this, started, request.offset, request.bytes);
+  } else if (is_a_guests_ &&
+             (failed_with(status, Code::no_space) || failed_with(status, Code::io) ||
+              failed_with(status, Code::not_ready))) {
+    has_failed_ = true;
+    meter.note_failure(*this, now, request.offset);
+  }
 }
 
 }  // namespace atsfs

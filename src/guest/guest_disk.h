@@ -60,7 +60,9 @@ class FrontEnd {
 class GuestDisk {
  public:
   GuestDisk(ImageQueue& queue) : queue_(queue) {}
-  virtual ~GuestDisk() = default;
+  virtual ~GuestDisk() {
+    if (has_failed_) queue_.meter().forget_failure(*this);
+  }
 
   // A front end asks this before it starts a request.
   ImageQueue& queue() const { return queue_; }
@@ -77,9 +79,14 @@ class GuestDisk {
   virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);
   std::shared_ptr<Shortcut> shortcut_of(ThreadId worker);
   void lend(std::shared_ptr<Shortcut> shortcut);
-  void count(GuestRequest& request, ThreadId thread, Duration took, const Status& status);
+  void count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
+             const Status& status);
+  void watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
+                         const Status& status);
 
   ImageQueue& queue_;
+  std::atomic<bool> is_a_guests_ = false;
+  std::atomic<bool> has_failed_ = false;  // ever
   std::mutex lending_;
   std::shared_ptr<Shortcut> lent_;                               // the core changes it
   std::atomic<const Shortcut*> lent_address_ = nullptr;          // to notice that with no lock

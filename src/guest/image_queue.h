@@ -98,7 +98,7 @@ class ImageQueue {
 
   // On the core. Waits in line until the caps allow one more request, and charges that. The wait
   // ends early if the handle is suspended, or the front end `is_stopping`.
-  Task<> delay(uint64_t bytes, const Handle& handle, const bool& is_stopping);
+  Task<> delay(Operation operation, uint64_t bytes, const Handle& handle, const bool& is_stopping);
   bool is_delaying() const { return !delayed_.is_free(); }
 
  private:

@@ -31,6 +31,7 @@ void Limiter::set(Caps caps) {
 
 Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
   std::scoped_lock lock(mutex_);
+  count_time_in_debt(now);
   requests_paid_at_ = std::max(requests_paid_at_, now - burst) + price(1, caps_.requests);
   bytes_paid_at_ = std::max(bytes_paid_at_, now - burst) + price(bytes, caps_.bytes);
   return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
@@ -39,6 +40,19 @@ Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
 Limiter::Debt Limiter::whole_debt() const {
   std::scoped_lock lock(mutex_);
   return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
+}
+
+void Limiter::count_time_in_debt(Instant now) {
+  if (now <= counted_until_) return;  // another thread's clock was read later
+  const Instant paid_at = std::max(requests_paid_at_, bytes_paid_at_);
+  time_in_debt_ += std::clamp(paid_at, counted_until_, now) - counted_until_;
+  counted_until_ = now;
+}
+
+Duration Limiter::time_in_debt(Instant now) {
+  std::scoped_lock lock(mutex_);
+  count_time_in_debt(now);
+  return time_in_debt_;
 }
 
 Duration Limiter::next_wait(Debt debt, Instant now) const {

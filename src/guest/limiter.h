@@ -37,15 +37,21 @@ class Limiter {
 
   Debt charge(Instant now, uint64_t bytes);  // for one request
   Debt whole_debt() const;
+  // For how long, in all, it has been in debt and so has admitted nothing at once.
+  Duration time_in_debt(Instant now);
   // Zero once it is paid.
   Duration next_wait(Debt debt, Instant now) const;
 
  private:
+  void count_time_in_debt(Instant now);
+
   std::atomic<bool> is_capped_ = false;
   std::atomic<uint64_t> changes_ = 0;
   mutable std::mutex mutex_;
   Caps caps_;
   Instant requests_paid_at_ = Instant::min(), bytes_paid_at_ = Instant::min();
+  Instant counted_until_;
+  Duration time_in_debt_{};
 };
 
 }  // namespace atsfs

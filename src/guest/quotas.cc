@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "lease/file_records.h"
+#include "map/context.h"
 #include "map/plane_space.h"
+#include "volume/clones.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {
@@ -25,20 +28,68 @@ bool counts_as_empty(const Error& error) {
          error.code == Code::damaged || error.code == Code::io;
 }
 
-Task<Status> add_space_of(Volume& volume, FileId file, bool is_listed, uint64_t& bytes) {
-  const Result<Attributes> found = co_await volume.attributes(file);
-  if (!found) co_return counts_as_empty(found.error()) ? ok() : fail(found.error());
-  if (!is_listed && found->linked) co_return ok();
-  bytes += found->allocated_bytes + found->map_bytes;
-  if (found->map_bytes == 0) co_return ok();  // it has no index, and so no wide plane
-  const Result<uint64_t> blocks =
-      co_await count_wide_map_blocks(volume.snapshots().context(), file);
-  bytes += blocks.value_or(0) * block_bytes;
-  co_return blocks || counts_as_empty(blocks.error()) ? ok() : fail(blocks.error());
+// One count of what a directory uses.
+struct Bill {
+  std::set<FileId> directories;  // it, and those beneath it
+  std::set<FileId> origins;      // that have been looked at
+  uint64_t bytes = 0;
+};
+
+Task<Status> add_blocks(Volume& volume, Attributes file, Bill& bill) {
+  bill.bytes += file.allocated_bytes + file.map_bytes;
+  if (file.map_bytes == 0) co_return ok();  // it has no index, and so no wide plane
+  CO_ASSIGN(const uint64_t blocks,
+            co_await count_wide_map_blocks(volume.snapshots().context(), file.id));
+  bill.bytes += blocks * block_bytes;
+  co_return ok();
 }
 
-Task<Status> add_files_beneath(Volume& volume, FileId top, std::set<FileId>& files) {
-  std::set<FileId> seen{top};
+Task<Result<bool>> is_gone(Volume& volume, FileId directory) {
+  const Result<Attributes> found = co_await volume.attributes(directory);
+  if (failed_with(found, Code::stale)) co_return true;
+  CO_TRY(found);
+  co_return !found->linked;
+}
+
+// A deleted image lives on for its clones. It is theirs to pay for, unless it was deleted from a
+// directory elsewhere that is still there, as a provider's template is. `atsfs du` has this rule
+// too.
+Task<Status> add_deleted_origins(Volume& volume, FileId clone, Bill& bill) {
+  HostSession& session = volume.snapshots().context().session;
+  CO_ASSIGN(FileRecords records, co_await read_file(session, clone));
+  while (records.lease.origin != CloneOrigin{} &&
+         bill.origins.insert(records.lease.origin.file).second) {
+    const FileId origin = records.lease.origin.file;
+    CO_ASSIGN(records, co_await read_file(session, origin));
+    if (records.is_linked()) break;
+    bool is_ours = bill.directories.contains(records.inode.parent);
+    if (!is_ours) {
+      CO_ASSIGN(is_ours, co_await is_gone(volume, records.inode.parent));
+    }
+    if (!is_ours) continue;
+    CO_ASSIGN(const Attributes found, co_await volume.attributes(origin));
+    CO_TRY(co_await add_blocks(volume, found, bill));
+  }
+  co_return ok();
+}
+
+Task<Status> add_file(Volume& volume, FileId file, bool is_listed, Bill& bill) {
+  CO_ASSIGN(const Attributes found, co_await volume.attributes(file));
+  // One with no name may be open here and an origin too.
+  if (!is_listed && (found.linked || !bill.origins.insert(file).second)) co_return ok();
+  CO_TRY(co_await add_blocks(volume, found, bill));
+  if (found.allocated_bytes < blocks_of_a_new_clone * block_bytes) co_return ok();
+  co_return co_await add_deleted_origins(volume, file, bill);
+}
+
+Task<Status> add_space_of(Volume& volume, FileId file, bool is_listed, Bill& bill) {
+  const Status added = co_await add_file(volume, file, is_listed, bill);
+  co_return added || counts_as_empty(added.error()) ? ok() : added;
+}
+
+Task<Status> add_files_beneath(Volume& volume, FileId top, std::set<FileId>& seen,
+                               std::set<FileId>& files) {
+  seen.insert(top);
   for (std::vector<FileId> unlisted{top}; !unlisted.empty();) {
     const FileId directory = unlisted.back();
     unlisted.pop_back();
@@ -206,19 +257,19 @@ Task<> Quotas::count(FileId directory, Account& account) {
 Task<Result<uint64_t>> Quotas::usage(FileId directory) {
   const std::shared_ptr<Volume> volume = volume_();
   std::set<FileId> listed;
-  CO_TRY(co_await add_files_beneath(*volume, directory, listed));
+  Bill bill;
+  CO_TRY(co_await add_files_beneath(*volume, directory, bill.directories, listed));
   std::set<FileId> files = listed;
   for (const auto& [file, assignment] : files_) {
     if (assignment.directories && assignment.directories->contains(directory)) files.insert(file);
   }
-  uint64_t bytes = 0;
   TaskGroup reads(runtime_);
   for (const FileId file : files) {
     co_await reads.wait_until_fewer_than(parallel_files);
-    reads.spawn(add_space_of(*volume, file, listed.contains(file), bytes));
+    reads.spawn(add_space_of(*volume, file, listed.contains(file), bill));
   }
   CO_TRY(co_await reads.join());
-  co_return bytes;
+  co_return bill.bytes;
 }
 
 }  // namespace atsfs

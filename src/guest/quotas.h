@@ -44,7 +44,8 @@ class Quotas final : public GrowthGate {
   bool take(FileId file) override;
   Task<Status> wait_for_room(FileId file, uint64_t blocks) override;
 
-  // In bytes: the files beneath it with their snapshots, and those with no name on this host.
+  // In bytes: the files beneath it with their snapshots and deleted origins, and those with no
+  // name on this host.
   Task<Result<uint64_t>> usage(FileId directory);
 
  private:

@@ -23,4 +23,9 @@ std::string encode_caps(Caps caps);  // iops=500 bandwidth=1048576
 Caps decode_caps(std::string_view text);
 std::string describe_caps(Caps caps);  // 500 requests/s, 1 MiB/s
 
+inline Caps with_inherited(Caps own, Caps inherited) {
+  return {own.requests ? own.requests : inherited.requests,
+          own.bytes ? own.bytes : inherited.bytes};
+}
+
 }  // namespace atsfs

@@ -28,6 +28,8 @@ struct SnapshotRequest {
   Tenure tenure;              // and only in this tenure of the first file
   SnapshotIdentity identity;  // for `create`, where 0 draws one, and `remove`, where it is any
   uint64_t size = 0;          // for `resize`; beside the identity of a `remove`, its epoch
+  // Of a received snapshot. It is not stored: only the receiver's own host can hold a new image.
+  std::optional<WallTime> taken{};
 
   bool operator==(const SnapshotRequest&) const = default;
   static void fields(auto& codec, auto& self) {

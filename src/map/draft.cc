@@ -81,7 +81,6 @@ Task<Status> Draft::commit_by_the_table() {
 
 Task<Status> Draft::write_table() {
   CO_TRY(co_await file_.publish());
-  row_.time = file_.runtime().wall_time();
   row_.members = 1;
   SnapshotTable next = epochs().table();
   next.branches.pop_back();

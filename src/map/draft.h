@@ -17,7 +17,7 @@ namespace atsfs {
 
 class Draft {
  public:
-  // `row` needs only its name, size, identity and request.
+  // `row` needs only its name, size, time, identity and request.
   Draft(Content& file, SnapshotRow row) : file_(file), row_(std::move(row)) {
     epochs().expect_a_draft(true);
   }

@@ -207,13 +207,14 @@ Task<Status> take_snapshots(std::vector<Content*> files, std::string name, Reque
     if (!guard("group_is_cut_in_one_turn")) co_await runtime.sleep(5ms);
     SnapshotIdentity drawn{runtime.random()};
     if (options.identify) drawn = options.identify(file->root().file, drawn.value);
-    rows.push_back({.epoch = epochs_of(*file).cut(),
-                    .size = file->size(),
-                    .time = rows.empty() ? runtime.wall_time() : rows[0].time,
-                    .identity = options.identity != SnapshotIdentity{} ? options.identity : drawn,
-                    .request = request,
-                    .members = uint16_t(files.size()),
-                    .name = name});
+    rows.push_back(
+        {.epoch = epochs_of(*file).cut(),
+         .size = file->size(),
+         .time = rows.empty() ? options.taken.value_or(runtime.wall_time()) : rows[0].time,
+         .identity = options.identity != SnapshotIdentity{} ? options.identity : drawn,
+         .request = request,
+         .members = uint16_t(files.size()),
+         .name = name});
   }
   for (size_t index = 0; index < files.size(); ++index)
     group.spawn(seal(*files[index], rows[index]));

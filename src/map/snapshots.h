@@ -13,6 +13,7 @@ using SnapshotKey = std::pair<Epoch, SnapshotIdentity>;
 
 struct SnapshotOptions {
   SnapshotIdentity identity;                   // 0 draws one for each file
+  std::optional<WallTime> taken{};             // if not now
   std::function<std::string(FileId)> name_of;  // for messages
   std::function<Status(FileId)> may_take;      // asked with the table's turn, just before the cut
   // For a repetition: the sum of the roots' counts before the first attempt.

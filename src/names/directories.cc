@@ -238,9 +238,10 @@ Task<Status> Directories::rename(FileId from_directory, std::string from_name, F
 }
 
 Task<Status> Directories::remove(FileId directory, std::string name, FileKind kind,
-                                 CommitNote* note, Caller caller) {
+                                 CommitNote* note, Caller caller, std::optional<FileId> only) {
   CO_ASSIGN(auto running, begin_change());
-  co_return co_await changes_.remove(directory, std::move(name), kind, note, std::move(caller));
+  co_return co_await changes_.remove(directory, std::move(name), kind, note, std::move(caller),
+                                     only);
 }
 
 Task<Status> Directories::settle(FileId directory, std::string name) {

@@ -34,7 +34,7 @@ class Directories {
   Task<Status> link(Handle& unnamed, FileId directory, std::string name, RenameMode mode,
                     CommitNote* note);
   Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note,
-                      Caller caller);
+                      Caller caller, std::optional<FileId> only = {});
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,
                       std::string to_name, RenameMode mode, CommitNote* note, Caller caller);
 

@@ -141,9 +141,9 @@ Task<Status> NameChanges::rename(FileId from_directory, std::string from_name, M
 }
 
 Task<Status> NameChanges::remove(FileId directory, std::string name, FileKind kind,
-                                 CommitNote* note, Caller caller) {
+                                 CommitNote* note, Caller caller, std::optional<FileId> only) {
   auto try_once = [&](Attempt& attempt) {
-    return try_remove(attempt, directory, name, kind, note, caller);
+    return try_remove(attempt, directory, name, kind, note, caller, only);
   };
   co_return co_await repeat(try_once);
 }
@@ -229,9 +229,11 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
 }
 
 NameChanges::Outcome NameChanges::try_remove(Attempt& attempt, FileId directory, std::string name,
-                                             FileKind kind, CommitNote* note,
-                                             const Caller& caller) {
+                                             FileKind kind, CommitNote* note, const Caller& caller,
+                                             std::optional<FileId> only) {
   CO_ASSIGN(Named seen, co_await index_.lookup(directory, name));
+  if (only && seen.id != *only && guard("removal_is_of_the_file_that_was_meant"))
+    co_return fail(Code::not_found, "another file has that name now");
   CO_ASSIGN(bool held, co_await hold_outgoing(attempt, seen, kind, caller));
   if (!held) co_return Tried::again;
   CO_ASSIGN(NameEntry entry, co_await lock(attempt, index_.name_of(directory, name)));

@@ -43,7 +43,7 @@ class NameChanges {
   // `move` says where to.
   Task<Status> rename(FileId from_directory, std::string from_name, Move move);
   Task<Status> remove(FileId directory, std::string name, FileKind kind, CommitNote* note,
-                      Caller caller);
+                      Caller caller, std::optional<FileId> only);
   // What follows the commit, for a name that an earlier daemon has changed.
   Task<> finish(FileId directory, std::string name);
 
@@ -67,7 +67,7 @@ class NameChanges {
   Outcome try_rename(Attempt& attempt, FileId from_directory, std::string from_name, Move move);
   Outcome try_move(Attempt& attempt, const Move& move);
   Outcome try_remove(Attempt& attempt, FileId directory, std::string name, FileKind kind,
-                     CommitNote* note, const Caller& caller);
+                     CommitNote* note, const Caller& caller, std::optional<FileId> only);
 
   bool has_locked_a_name(const Attempt& attempt) const;
   Task<Result<NameEntry>> lock(Attempt& attempt, Name name, FileIndex incoming = {},

@@ -132,6 +132,7 @@ class Receiver {
     CO_ASSIGN(StreamDecoder decoder, StreamDecoder::begin(std::bind_front(&Spool::take, &spool)));
     const StreamHeader header = decoder.header();
     const SnapshotRow row{.size = header.size,
+                          .time = header.time,
                           .identity = header.identity,
                           .request = order_.request,
                           .name = header.name};

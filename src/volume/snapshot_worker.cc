@@ -143,6 +143,7 @@ Task<Status> change_tables(ImageContext& context, Images& images, const Snapshot
   };
   const SnapshotOptions options{
       .identity = request.identity,
+      .taken = request.taken,
       .name_of = [&](FileId file) { return member_of(file).name; },
       .may_take =
           [&](FileId file) { return check_keeps_its_name(*images.get(file), member_of(file)); },

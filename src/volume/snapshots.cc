@@ -84,7 +84,8 @@ Task<Result<SnapshotRequest>> Snapshots::Parts::new_request(Operation operation,
                             .operation = operation,
                             .name = std::move(name),
                             .files = std::move(targets),
-                            .identity = call.identity.value_or(SnapshotIdentity{})};
+                            .identity = call.identity.value_or(SnapshotIdentity{}),
+                            .taken = call.taken};
 }
 
 Task<Result<std::vector<Member>>> Snapshots::Parts::find_holders(

@@ -36,6 +36,7 @@ struct Aim {
 
 struct SnapshotCall {
   std::optional<SnapshotIdentity> identity;  // for the copy of another volume's snapshot
+  std::optional<WallTime> taken{};           // likewise
   // A call whose answer was lost is made again with the same `request`, and `is_repeated`.
   RequestId request;  // 0 draws one
   bool is_repeated = false;

@@ -384,9 +384,10 @@ Task<Result<Attributes>> Volume::make_directory(FileId directory, std::string na
   co_return made.attributes;
 }
 
-Task<Status> Volume::unlink(FileId directory, std::string name, CommitNote* note, Caller caller) {
+Task<Status> Volume::unlink(FileId directory, std::string name, CommitNote* note, Caller caller,
+                            std::optional<FileId> only) {
   return parts_->directories.remove(directory, std::move(name), FileKind::regular, note,
-                                    std::move(caller));
+                                    std::move(caller), only);
 }
 
 Task<Status> Volume::remove_directory(FileId directory, std::string name, CommitNote* note,

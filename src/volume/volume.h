@@ -167,8 +167,9 @@ class Volume {
                     CommitNote* note = nullptr);
   Task<Result<Attributes>> make_directory(FileId directory, std::string name, Ownership ownership,
                                           CommitNote* note = nullptr);
+  // Code::not_found if the name leads to another file than `only`.
   Task<Status> unlink(FileId directory, std::string name, CommitNote* note = nullptr,
-                      Caller caller = {});
+                      Caller caller = {}, std::optional<FileId> only = {});
   Task<Status> remove_directory(FileId directory, std::string name, CommitNote* note = nullptr,
                                 Caller caller = {});
   Task<Status> rename(FileId from_directory, std::string from_name, FileId to_directory,

@@ -118,7 +118,7 @@ def test_a_receive_outlasts_a_wait_for_space(cast, starved):
     copy.touch()
     if starved == "writes":
         take(copy, "empty")
-    with subprocess.Popen([program("atsfs"), "receive", copy], stdin=subprocess.PIPE) as receiver:
+    with subprocess.Popen([program("atsfs"), "receive", "--force", copy], stdin=subprocess.PIPE) as receiver:
         try:
             receiver.stdin.write(stream[:-1])
             files = Path(f"/proc/{receiver.pid}/fd")

@@ -128,7 +128,7 @@ class Campaign:
     def transfer(self, mount, target, base, name):
         send = [program("atsfs"), "send", *(["-i", base] if base else []), mount / f"disk@{name}"]
         with subprocess.Popen(send, stdout=subprocess.PIPE) as sender:
-            done = subprocess.run([program("atsfs"), "receive", target], stdin=sender.stdout,
+            done = subprocess.run([program("atsfs"), "receive", "--force", target], stdin=sender.stdout,
                                   capture_output=True, text=True)
         if done.returncode != 0:
             raise RuntimeError(done.stderr)

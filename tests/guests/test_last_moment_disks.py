@@ -52,7 +52,7 @@ def test_a_disk_that_is_being_plugged_in_is_not_kept_as_a_part_of_the_old_xml(mo
 
     monkeypatch.setattr(follower, "output_of", libvirt)
     monkeypatch.setattr(follower.Process, "open_files", lambda _: {"/volume/old", "/volume/new"})
-    monkeypatch.setattr(follower.definitions, "keep", lambda *arguments: kept.append(arguments[-1]))
+    monkeypatch.setattr(follower.definitions, "keep", lambda *arguments: kept.append(arguments[3]))
     run = follower.Run("vm", follower.Process(os.getpid(), 1, True))
     run.answers = {"/volume/old": {"volume": "1", "mountpoint": "/volume", "host": "h0"}}
     run.keep_definition(ElementTree.fromstring(xml()), {"vdb": follower.Use()}, set())

@@ -315,6 +315,10 @@ def test_hook_exports_a_file_wherever_the_guest_goes(make_site):
     second.virsh("resume", "guest")
     runs_only_on(second)
 
+    # A save from before the hook has noted the ticket that came with the resume needs --unchecked.
+    (guest,) = site.lab.json("can-migrate", image)["guests"]
+    assert guest["holds"]
+    wait_until(lambda: guest["ticket"] in second.virsh("dumpxml", "guest"), "the hook to note its ticket", 120)
     memory = site.lab.directory / "memory"
     second.virsh("save", "guest", memory)
     assert second.host.call("exports") == []

@@ -60,7 +60,7 @@ def test_an_operator_backs_up_and_restores_as_the_guide_says(make_lab):
         agent = unpacked("qemu-guest-agent") / "usr/sbin/qemu-ga"
         build_initramfs(lab.directory / "initramfs", [*MODULES, "virtio_console"], [agent], script=GUEST)
         xml = site.xml(host)
-        xml.write_text(re.sub("<source pool.*?>", f"<source file='{site.volume}/web.raw'/>", xml.read_text())
+        xml.write_text(re.sub("<source pool.*?>", f"<source file='{image}'/>", xml.read_text())
                        .replace("'volume'", "'file'").replace("'qcow2'", "'raw'").replace(">guest<", ">web<")
                        .replace("</devices>", CHANNEL))
         host.virsh("define", xml)

@@ -1,11 +1,11 @@
-"""The guide's nightly job and restores as printed, cut off at each step. `virsh` does nothing here."""
+"""The guide's nightly job and restores as printed, cut off at each step. `virsh` only names the disk here."""
 
 import itertools
 import os
 import re
 
 import pytest
-from backups import atsfs, names, take, write_at
+from backups import atsfs, names, receive, send, take, write_at
 from mounted import MiB, run
 from processes import ROOT, program, wait_until
 
@@ -35,7 +35,9 @@ class Operator:
         self.tools = directory / "bin"
         self.tools.mkdir()
         for name, text in {"atsfs": TOOL.format(steps=self.steps, real=program("atsfs")),
-                           "virsh": TOOL.format(steps=self.steps, real="true"),
+                           "virsh": TOOL.format(steps=self.steps, real=self.tools / "libvirt"),
+                           "libvirt": f'#!/bin/sh\n[ $1 != domblklist ] || cat {self.tools}/disks',
+                           "disks": f" Target   Source\n-----\n vda      {self.image}\n",
                            "date": "#!/bin/sh\nexec /bin/date $1%N"}.items():
             (self.tools / name).write_text(text)
             (self.tools / name).chmod(0o755)
@@ -88,12 +90,24 @@ def test_a_job_that_is_killed_thaws_its_guest(operator, signal):
     (operator.tools / "cat").write_text(f"#!/bin/sh\ntouch {frozen}.awaited; exec /bin/cat")
     (operator.tools / "cat").chmod(0o755)
     (operator.tools / "virsh").write_text(f"""#!/bin/bash
+[ $1 = domblklist ] && exec /bin/cat {operator.tools}/disks
 [ $1 = domfsthaw ] && exec mv {frozen} {frozen}.thawed
 for _ in $(seq 600); do [ -e {frozen}.awaited ] || sleep 0.1; done  # a real one is slower than a shell
 touch {frozen}; kill -{signal} 0
 """)
     assert operator.night() != 0
     wait_until(frozen.with_suffix(".thawed").exists, "the thaw", 60)
+
+
+def test_no_night_and_no_rollback_is_of_a_file_that_the_vm_has_left(operator):
+    old, backup = operator.image, operator.copy.read_bytes()
+    operator.image = old.with_name("moved.raw")
+    atsfs("cp", old, operator.image)
+    (operator.tools / "disks").write_text(f" vda {operator.image}\n")
+    assert operator.night() != 0 and operator.copy.read_bytes() == backup
+    assert operator.follow("set -e\n" + blocks_under("Restore")[0]) != 0
+    receive(operator.copy, send(take(operator.image, "nightly-0")))
+    operator.has_a_good_night()
 
 
 def test_nights_that_fail_leave_no_pile_of_snapshots(operator):

@@ -12,7 +12,7 @@ from receivers import Receiver, two_nights
 
 def receive_failing(calls, error, copy, stream):
     return subprocess.run(["strace", "-f", "-o", "/dev/null", "-e", f"inject={calls}:error={error}",
-                           program("atsfs"), "receive", copy], input=stream, check=False).returncode
+                           program("atsfs"), "receive", "--force", copy], input=stream, check=False).returncode
 
 
 @pytest.mark.parametrize("base", ["old", None], ids=["changes", "full"])
@@ -67,7 +67,8 @@ def test_a_name_whose_file_is_being_changed_is_not_free(here, tmp_path):
     copy = tmp_path / "copy"
     two_nights(here / "image", copy, MiB, MiB)
     stream = send(f"{here}/image@new")
-    with subprocess.Popen([program("atsfs"), "receive", copy], stdin=subprocess.PIPE, stderr=subprocess.PIPE) as late:
+    with subprocess.Popen([program("atsfs"), "receive", "--force", copy], stdin=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as late:
         wait_until(lambda: "pipe" in run("cat", f"/proc/{late.pid}/wchan").stdout, "it to wait for its stream")
         assert receive_failing("pwrite64", "EIO", copy, send(f"{here}/image@new", "old")) == 1
         assert b"another `atsfs receive`" in late.communicate(stream)[1]

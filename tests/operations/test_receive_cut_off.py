@@ -33,7 +33,7 @@ def test_a_host_that_dies_as_a_receive_grows_an_image_leaves_no_zeros(make_lab):
 
 def kill_a_receive(copy, stream, call):
     killed = subprocess.run(["strace", "-f", "-o", "/dev/null", "-e", f"inject={call}:signal=KILL",
-                             program("atsfs"), "receive", copy], input=stream, timeout=120)
+                             program("atsfs"), "receive", "--force", copy], input=stream, timeout=120)
     assert killed.returncode == -signal.SIGKILL and not copy.exists()
 
 
@@ -83,7 +83,7 @@ def test_an_image_that_a_peer_grows_just_before_a_receive_is_still_on_its_volume
     trace.touch()
     with open(tmp_path / "stream") as stream, subprocess.Popen(
             ["strace", "-o", trace, "-P", here / "copy", "-e", "inject=fcntl:when=5:signal=STOP",
-             program("atsfs"), "receive", here / "copy"], stdin=stream, start_new_session=True) as receiver:
+             program("atsfs"), "receive", "--force", here / "copy"], stdin=stream, start_new_session=True) as receiver:
         try:
             wait_until(lambda: "stopped by SIGSTOP" in trace.read_text(), "its first lock for writing", 120)
             wait_until(lambda: succeeds(lambda: os.truncate(there / "copy", 8192)), "the peer's growth", 120)

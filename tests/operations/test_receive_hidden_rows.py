@@ -18,5 +18,5 @@ def test_a_receive_that_finds_no_room_for_its_snapshot_changes_nothing(cast, has
         lab.atsfs("clone", mount / "image@0", mount / "clone")
     lab.atsfs("snapshot", "delete", mount / "image@0")
     (mount / "image").write_bytes(b"U" * MiB)
-    done = run("sh", "-c", f"{atsfs} send {mount}/new@sent | {atsfs} receive {mount}/image", check=False)
+    done = run("sh", "-c", f"{atsfs} send {mount}/new@sent | {atsfs} receive --force {mount}/image", check=False)
     assert peek(mount / "image") == (b"U" if done.returncode else b"N"), done.stderr

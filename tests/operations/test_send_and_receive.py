@@ -153,7 +153,7 @@ def test_changes_go_back_to_where_their_base_was_taken(image, there):
 def test_a_receive_that_is_killed_in_mid_stream_leaves_nothing(image, target):
     for name in "ab":
         stream, before = send(f"{image}@{name}"), target.state()
-        with subprocess.Popen([program("atsfs"), "receive", target.path], stdin=subprocess.PIPE) as process:
+        with subprocess.Popen([program("atsfs"), "receive", "--force", target.path], stdin=subprocess.PIPE) as process:
             process.stdin.write(stream[:-1])  # more than a pipe holds
             process.stdin.flush()
             process.kill()
@@ -165,7 +165,7 @@ def test_a_plain_file_that_is_half_changed_has_another_name_and_is_finished(imag
     copy, stream = tmp_path / "copy", send(f"{image}@c", "a")
     receive(copy, send(f"{image}@a"))
     killed = subprocess.run(["strace", "-f", "-o", "/dev/null", "-e", "inject=pwrite64:signal=KILL",
-                             program("atsfs"), "receive", copy], input=stream)
+                             program("atsfs"), "receive", "--force", copy], input=stream)
     assert killed.returncode == -signal.SIGKILL
     assert sorted(os.listdir(tmp_path)) == ["copy.receiving", "copy.receiving-stream"]
     receive(copy, stream)

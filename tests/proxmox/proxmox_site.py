@@ -40,6 +40,7 @@ class Node:
              json.dumps(task)],
             env={"PVE_MIGRATED_FROM": source.name} if source else {}, capture_output=True, text=True,
             timeout=PATIENCE_SECONDS)
+        self.task_log = done.stderr
         if done.returncode:
             raise Refused(done.stderr)
         return json.loads(done.stdout)

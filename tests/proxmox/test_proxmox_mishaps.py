@@ -24,6 +24,19 @@ def test_a_hibernated_guest_wakes_after_wakes_that_failed(cast, failures):
     assert vm.start(here, *LOADSTATE).reads("A", MiB)
 
 
+def test_a_start_says_which_drive_would_freeze_the_vm_in_a_stall(cast):
+    here, _ = Site(cast).nodes
+    vm = Vm(here)
+    for key, options, controller, is_safe in [
+            ("scsi0", ",iothread=1", "virtio-scsi-single", True), ("scsi0", "", "virtio-scsi-single", False),
+            ("scsi0", ",iothread=1", "virtio-scsi-pci", False), ("virtio0", ",aio=native,iothread=on", "lsi", True),
+            ("sata0", ",aio=threads", "lsi", True), ("ide0", ",aio=native", "lsi", False),
+            ("efidisk0", "", "lsi", True)]:
+        vm.config = {key: f"vms:{vm.disk}{options}", "scsihw": controller}
+        vm.prepare(here)
+        assert (f"give {key} aio=threads" not in here.task_log) == is_safe, vm.config
+
+
 @pytest.mark.parametrize("owner", [100, 999])
 def test_a_guest_wakes_on_a_disk_that_is_named_for_another_vm(cast, owner):
     here, _ = Site(cast).nodes

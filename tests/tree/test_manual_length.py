@@ -8,17 +8,17 @@ import pytest
 from processes import ROOT
 
 BUDGETS = {
-    "CHANGELOG.md": 3000,
+    "CHANGELOG.md": 3150,
     "CONTRIBUTING.md": 660,
-    "README.md": 1120,
+    "README.md": 1140,
     "SECURITY.md": 300,
     "docs/architecture.md": 3630,
     "docs/array-freedoms.md": 3020,
     "docs/backups.md": 870,
     "docs/filesystem.md": 1370,
     "docs/format.md": 7310,
-    "docs/guests.md": 2450,
-    "docs/guide.md": 3020,
+    "docs/guests.md": 2520,
+    "docs/guide.md": 3120,
     "docs/known-issues.md": 5570,
     "docs/operations.md": 1150,
     "docs/performance.md": 1630,
@@ -30,8 +30,8 @@ BUDGETS = {
     "docs/snapshots.md": 780,
     "docs/storage.md": 3470,
     "docs/takeover.md": 970,
-    "docs/tenants.md": 510,
     "docs/testing.md": 1380,
+    "docs/tenants.md": 560,
 }
 
 

@@ -34,14 +34,21 @@ def can_migrate(image: str, *options: str) -> dict:
     return answer or {"volume": None, "can_migrate": False, "problem": "atsfs cannot be asked about it"}
 
 
-def ask_about_image(answer: dict, command: str, **more: object) -> dict:
-    """Asks the daemon of can_migrate()'s `answer`, with no process. The result is empty if it refuses."""
+def call_daemon(control_socket: str, command: str, **more: object) -> dict:
+    """The reply has a "result" or an "error", as in src/machine/control.h."""
     with socket.socket(socket.AF_UNIX) as daemon:
         daemon.settimeout(PATIENCE_SECONDS)
-        daemon.connect(answer["control_socket"])
-        daemon.sendall(json.dumps({"command": command, "inode": answer["inode"], **more}).encode() + b"\n")
+        daemon.connect(control_socket)
+        daemon.sendall(json.dumps({"command": command, **more}).encode() + b"\n")
         with daemon.makefile() as reply:
-            return json.loads(reply.readline()).get("result", {})
+            if not (line := reply.readline()).endswith("\n"):
+                raise ConnectionResetError("the daemon ended before it answered")
+            return json.loads(line)
+
+
+def ask_about_image(answer: dict, command: str, **more: object) -> dict:
+    """Asks the daemon of can_migrate()'s `answer`, with no process. The result is empty if it refuses."""
+    return call_daemon(answer["control_socket"], command, inode=answer["inode"], **more).get("result", {})
 
 
 def detach(command: list[str]) -> None:

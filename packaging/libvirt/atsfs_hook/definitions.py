@@ -8,6 +8,8 @@ The exception is recovery.py, which leaves these:
     HOST/NAME.starting   HOST has claimed the domain, by renaming its XML to this
     HOST/NAME.failed     that start has failed, and HOST is where the domain was lost
     HOST/NAME.moved      another host has claimed it from HOST, whose own definition is out of date
+
+Every change goes through a Life that was taken before its reason was known (lives.py).
 """
 
 import contextlib
@@ -18,6 +20,7 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from .domains import running_names, shared_disks, written_images
+from .lives import Life
 
 DIRECTORY = ".domains"
 KEPT, STARTING, FAILED, MOVED = ".xml", ".starting", ".failed", ".moved"
@@ -41,27 +44,14 @@ def directory_on(mountpoint: str) -> Iterator[str]:
         os.close(directory)
 
 
-def write(path: Path, xml: bytes) -> int:
-    """Replaces the file in one step, and returns its inode."""
-    draft = Path(f"{path}.draft")
-    try:
-        with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            file.write(xml)
-            file.flush()
-            os.fsync(file)
-            inode = os.fstat(file.fileno()).st_ino
-        draft.rename(path)
-    except OSError:
-        draft.unlink(missing_ok=True)
-        raise
-    return inode
-
-
-def keep(mountpoint: str, host: str, name: str, xml: bytes) -> int:
+def keep(mountpoint: str, host: str, name: str, xml: bytes, may_run: Callable[[], bool]) -> int | None:
+    """Returns its inode. A guest that a fence has stopped keeps nothing, since a peer may have claimed it."""
+    life = Life(mountpoint, host)
+    if not may_run():
+        return None
     with directory_on(mountpoint) as directory:
-        os.makedirs(f"{directory}/{host}", 0o700, exist_ok=True)
-        inode = write(Path(directory, host, name + KEPT), xml)
-        Path(directory, host, name + OUTDATED).unlink(missing_ok=True)
+        inode = life.write(Path(directory, host, name + KEPT), xml)
+        life.remove(Path(directory, host, name + OUTDATED))
         return inode
 
 
@@ -74,15 +64,23 @@ def is_kept(mountpoint: str, host: str, name: str, inode: int) -> bool:
 
 def outdate_unless_of(mountpoint: str, host: str, name: str, images: dict[str, str]) -> None:
     """Unlike a new XML, this needs no space."""
+    life = Life(mountpoint, host)
     with directory_on(mountpoint) as directory, contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
         path = Path(directory, host, name + KEPT)
         if written_images(ElementTree.parse(path).getroot()) != images:
-            path.rename(path.with_suffix(OUTDATED))
+            life.rename(path, path.with_suffix(OUTDATED))
+
+
+def require(is_still_rightful: Callable[[], bool]) -> None:
+    if not is_still_rightful():
+        raise OSError("its guest has just lost a disk")
 
 
 def outdate_former_users(mountpoint: str, host: str, domain: Element,
-                         kinds: tuple[str, ...] = (KEPT, STARTING, FAILED)) -> None:
+                         kinds: tuple[str, ...] = (KEPT, STARTING, FAILED),
+                         is_still_rightful: Callable[[], bool] = lambda: True) -> None:
     """A lease names only a host, so this domain's hold would vouch for any XML here that has its disk."""
+    life = Life(mountpoint, host)
     taken, running = {os.path.realpath(image) for image in written_images(domain).values()}, running_names()
     with directory_on(mountpoint) as directory:
         for path in list(Path(directory, host).glob("*")):
@@ -93,13 +91,15 @@ def outdate_former_users(mountpoint: str, host: str, domain: Element,
                 former = ElementTree.parse(path).getroot()
                 if any(os.path.realpath(image) in taken and disk not in shared_disks(former)
                        for disk, image in written_images(former).items()):
-                    path.rename(path.with_suffix(OUTDATED))
+                    require(is_still_rightful)
+                    life.rename(path, path.with_suffix(OUTDATED))
 
 
 def drop(mountpoint: str, host: str, name: str) -> None:
+    life = Life(mountpoint, host)
     with directory_on(mountpoint) as directory:
         for kind in (KEPT, OUTDATED):  # in this order, since another domain may be outdating it
-            Path(directory, host, name + kind).unlink(missing_ok=True)
+            life.remove(Path(directory, host, name + kind))
 
 
 def is_of(path: str | Path, uuid: str | None) -> bool:
@@ -109,32 +109,21 @@ def is_of(path: str | Path, uuid: str | None) -> bool:
         return False
 
 
-def drop_inode(path: Path, inode: int) -> None:
-    """An unlink has no condition, but a rename can be undone."""
-    with contextlib.suppress(FileNotFoundError):
-        aside = path.rename(f"{path}.dropped")
-        if aside.stat().st_ino == inode:
-            aside.unlink()
-        else:
-            aside.rename(path)
-
-
-def drop_while(paths: list[str], uuid: str | None, is_still_rightful: Callable[[], bool]) -> None:
-    """A call can wait through a takeover and a recovery. So each file is found before the daemon is asked."""
+def drop_while(life: Life, paths: list[str], uuid: str | None, is_still_rightful: Callable[[], bool]) -> None:
+    """A guest can also leave with no fence, by a migration. So each file is found before the daemon is asked."""
     for path in paths:
         try:
             inode = os.stat(path).st_ino
         except (FileNotFoundError, NotADirectoryError):
             continue
         if is_of(path, uuid):
-            if not is_still_rightful():
-                raise OSError("its guest has just lost a disk")
-            drop_inode(Path(path), inode)
+            require(is_still_rightful)
+            life.remove_inode(Path(path), inode)
 
 
 def note_return(mountpoint: str, host: str, name: str, uuid: str | None, is_still_so: Callable[[], bool]) -> None:
     with directory_on(mountpoint) as directory:
-        drop_while([f"{directory}/{host}/{name}{MOVED}"], uuid, is_still_so)
+        drop_while(Life(mountpoint, host), [f"{directory}/{host}/{name}{MOVED}"], uuid, is_still_so)
 
 
 def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None, is_still_so: Callable[[], bool]) -> None:
@@ -143,4 +132,4 @@ def drop_elsewhere(mountpoint: str, host: str, name: str, uuid: str | None, is_s
         paths = [f"{directory}/{other}/{name}{kind}" for other in set(os.listdir(directory)) - {host}
                  for kind in (KEPT, STARTING, FAILED, OUTDATED)]
         paths += [f"{directory}/{host}/{name}{kind}" for kind in (STARTING, FAILED, MOVED)]
-        drop_while(paths, uuid, is_still_so)
+        drop_while(Life(mountpoint, host), paths, uuid, is_still_so)

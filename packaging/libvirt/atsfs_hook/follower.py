@@ -97,6 +97,7 @@ class Run:
         self.recheck_at = 0.0
         self.failed_ends = 0
         self.labelled: set[str] = set()
+        self.on_volumes: set[str] = set()  # its images and their bases, which may have its label
         self.stamps: dict[str, int | None] = {}  # in the latest ticket of each image that it has held
         self.job_files: list[str] = []
         self.open_files: list[str] = []  # as the XML was made; it names no extent or data file of a disk
@@ -109,6 +110,7 @@ class Run:
         if known.keys() != set(images.values()) or not self.xml_for:
             self.answers = {image: known.get(image) or can_migrate(image) for image in images.values()}
             write_list(self.process, self.answers.values())
+        self.on_volumes |= {image for image, answer in self.answers.items() if answer["volume"]}
         self.note_disks(images)
         mark, held, uses = Mark(bases=self.bases_as_seen(domain)), set(), {}
         for disk, image in images.items():
@@ -130,6 +132,7 @@ class Run:
         if mark != Mark.of(domain):
             output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
+            self.unlabel(set(used_images(domain)))
             self.keep_definition(domain, uses, held)
             self.label({image for image, answer in self.answers.items()
                         if (answer.get("mountpoint"), answer.get("host")) in held})
@@ -160,6 +163,17 @@ class Run:
                     os.setxattr(image, LABEL, self.name.encode())
         self.labelled |= images
 
+    def unlabel(self, in_use: set[str]) -> None:
+        """Takes its name from the files that it has left. A failure is tried again."""
+        self.on_volumes |= {path for path, answer in self.bases.items() if answer["volume"]}
+        for image in self.on_volumes - in_use:
+            with contextlib.suppress(OSError):
+                with contextlib.suppress(FileNotFoundError):
+                    if LABEL in os.listxattr(image) and os.getxattr(image, LABEL) == self.name.encode():
+                        os.removexattr(image, LABEL)
+                self.on_volumes.remove(image)
+                self.labelled.discard(image)
+
     def guest_on(self, image: str) -> dict:
         """What the image's daemon knows of this domain, if anything."""
         try:
@@ -170,9 +184,15 @@ class Run:
             raise
         return self.process.among(guests)
 
+    def guests_at(self, place: Place) -> list[dict]:
+        return [self.guest_on(image) for image, answer in self.answers.items()
+                if (answer.get("mountpoint"), answer.get("host")) == place]
+
     def holds_at(self, place: Place) -> bool:
-        return any(self.guest_on(image).get("holds") for image, answer in self.answers.items()
-                   if (answer.get("mountpoint"), answer.get("host")) == place)
+        return any(guest.get("holds") for guest in self.guests_at(place))
+
+    def may_run_at(self, place: Place) -> bool:
+        return not any(guest.get("is_stopped") for guest in self.guests_at(place))
 
     def present_places(self) -> set[Place]:
         return {(answer["mountpoint"], answer["host"]) for answer in self.answers.values() if answer["volume"]}
@@ -231,11 +251,12 @@ class Run:
             for place in places:
                 text = Evidence(this_boot(), uses, stamp, self.job_files + self.open_files).added_to(self.xml)
                 if place not in self.kept or self.kept[place][0] != text:
-                    self.kept[place] = text, definitions.keep(*place, self.name, text)
+                    if inode := definitions.keep(*place, self.name, text, partial(self.may_run_at, place)):
+                        self.kept[place] = text, inode
         finally:  # on a full volume too
             for place in held - self.swept:
                 definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"), partial(self.holds_at, place))
-                definitions.outdate_former_users(*place, domain)
+                definitions.outdate_former_users(*place, domain, is_still_rightful=partial(self.holds_at, place))
                 self.swept.add(place)
         self.note_arrival(domain, uses)
         self.drop_definitions(self.places - places)

@@ -17,6 +17,12 @@ def mounted_volumes() -> dict[str, bytes]:
     return found
 
 
+def control_socket_of(mountpoint: str) -> str:
+    if not (device := mounted_volumes().get(mountpoint)):
+        raise OSError(f"root has mounted no volume on {mountpoint}")
+    return f"/run/atsfs/control/{device.decode()}"
+
+
 def volumes_besides(mountpoints: set[str]) -> list[str]:
     """One mountpoint for each."""
     devices = mounted_volumes()

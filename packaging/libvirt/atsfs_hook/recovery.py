@@ -3,6 +3,7 @@
 - A domain is started only if a disk shows that it was lost, and none that it has moved on (evidence.py).
 - A host claims it by renaming its XML, on the volume of its first disk. Only one rename succeeds.
 - The renamed file says that a start is owed, so the claimant may die at any moment.
+- A claimant that has been taken over since it judged the disks changes no record any more.
 """
 
 import contextlib
@@ -16,11 +17,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from .commands import ask_about_image, can_migrate
-from .definitions import DIRECTORY, FAILED, KEPT, MOVED, OUTDATED, STARTING, directory_on, write
+from .definitions import DIRECTORY, FAILED, KEPT, MOVED, OUTDATED, STARTING, directory_on
 from .domains import VIRSH, running_names, shared_disks
 from .doubts import doubt_about
 from .evidence import CHANGED, LOST, SILENT, WAITING, Evidence, Use, judge_disk, this_boot
-from .kept_domains import KeptDomain, domains_of, hosts_with_definitions, states_of_hosts
+from .kept_domains import KeptDomain, domains_of, hosts_with_definitions, name_of_this_host, states_of_hosts
+from .lives import Life
 from .tpms import state_elsewhere, with_lasting_state
 
 PARALLEL_STARTS = 4
@@ -116,14 +118,15 @@ def after_a_failure(uses: dict[str, Use], answers: dict[str, dict]) -> Evidence:
     return Evidence("", disks)
 
 
-def start_claimed(kept: KeptDomain, claim: Path, moved: Path, uses: dict[str, Use], answers: dict[str, dict]) -> str:
+def start_claimed(life: Life, kept: KeptDomain, claim: Path, moved: Path, uses: dict[str, Use],
+                  answers: dict[str, dict]) -> str:
     """Returns the complaint."""
     try:
-        write(claim, Evidence(this_boot(), uses).added_to(kept.xml))
-        write(moved, kept.xml)
-        claim.with_suffix(MOVED).unlink(missing_ok=True)
+        life.write(claim, Evidence(this_boot(), uses).added_to(kept.xml))
+        life.write(moved, kept.xml)
+        life.remove(claim.with_suffix(MOVED))
         if (complaint := create(kept)) and claim.exists():
-            write(claim, after_a_failure(uses, answers).added_to(kept.xml))
+            life.write(claim, after_a_failure(uses, answers).added_to(kept.xml))
     except OSError as error:
         return str(error)
     return complaint
@@ -132,6 +135,7 @@ def start_claimed(kept: KeptDomain, claim: Path, moved: Path, uses: dict[str, Us
 def claim_and_start(kept: KeptDomain, this_host: str, answers: dict[str, dict]) -> Outcome:
     with open(f"/run/libvirt/atsfs-start-{kept.name}.lock", "w") as lock, directory_on(kept.mountpoint) as directory:
         fcntl.flock(lock, fcntl.LOCK_EX)  # a rename within this host's directory would exclude nobody
+        life = Life(kept.mountpoint, this_host)
         if isinstance(uses := judge(kept, answers), Outcome):
             return uses
         if kept.name in running_names():
@@ -145,21 +149,18 @@ def claim_and_start(kept: KeptDomain, this_host: str, answers: dict[str, dict]) 
         source, claim = kept.path(directory), kept.path(directory, this_host, STARTING)
         moved = kept.path(directory, kind=MOVED)
         claim.parent.mkdir(0o700, exist_ok=True)
-        try:
-            source.rename(claim)
-        except OSError:
-            if source.exists():
-                raise
+        if not life.rename(source, claim):
             return Outcome("claimed", "another host is starting it")
         if claim.read_bytes() != kept.xml:
-            claim.rename(source)
+            life.rename(claim, source)
             return Outcome("failed", "its XML has just been replaced; try again")
-        if complaint := start_claimed(kept, claim, moved, uses, answers):
-            moved.unlink(missing_ok=True)
-        with contextlib.suppress(FileNotFoundError):  # its follower, here or elsewhere, has kept a newer one
-            claim.rename(kept.path(directory, kind=FAILED) if complaint else claim.with_suffix(KEPT))
-    if complaint:
-        return Outcome("failed", complaint)
+        if complaint := start_claimed(life, kept, claim, moved, uses, answers):
+            with contextlib.suppress(OSError):  # then the start is still owed, by this host's claim
+                life.remove(moved)
+                life.rename(claim, kept.path(directory, kind=FAILED))
+            return Outcome("failed", complaint)
+        with contextlib.suppress(OSError):  # its follower does as much
+            life.rename(claim, claim.with_suffix(KEPT))
     complaint = complaint_of_virsh("define", kept.xml)
     return Outcome("started", complaint and f"but it is not defined: {complaint}")
 
@@ -197,7 +198,8 @@ def recover_host(mountpoint: str, form: str, host: str, *names: str) -> int:
     states = states_of_hosts(mountpoint)
     if host not in {*states, *hosts_with_definitions(mountpoint)}:
         raise OSError(f"the volume knows no host {host!r}; 'atsfs hosts' lists them")
-    kinds = (KEPT, OUTDATED, FAILED) + (() if states.get(host) == "live" else (STARTING,))
+    is_a_live_peer = states.get(host) == "live" and host != name_of_this_host(mountpoint)
+    kinds = (KEPT, OUTDATED, FAILED) + (() if is_a_live_peer else (STARTING,))
     domains = [kept for kept in domains_of(mountpoint, host, kinds) if not names or kept.name in names]
     for name in set(names) - {kept.name for kept in domains}:
         raise OSError(f"{host} has kept no domain {name!r}; 'atsfs vm list' lists them")

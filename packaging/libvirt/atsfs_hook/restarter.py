@@ -14,6 +14,7 @@ from pathlib import Path
 from .definitions import FAILED, KEPT, MOVED, directory_on
 from .domains import VIRSH, running_names
 from .kept_domains import KeptDomain, domains_of, hosts_with_definitions, name_of_this_host, states_of_hosts
+from .lives import Life
 from .recovery import PARALLEL_STARTS, recover
 
 # Each look starts a process. A silent host is still seen within the default grace.
@@ -62,6 +63,7 @@ class Restarter:
             print(": ".join(filter(None, [f"{kept.name} of {kept.host}", state, detail])), flush=True)
 
     def forget_moved_domains(self) -> None:
+        life = Life(self.mountpoint, self.this_host)
         for kept in domains_of(self.mountpoint, self.this_host, (MOVED,), frozenset(running_names())):
             if kept.is_on_a_copy():
                 continue
@@ -71,8 +73,8 @@ class Restarter:
                                 "--snapshots-metadata", "--checkpoints-metadata", uuid], capture_output=True)
             if uuid not in subprocess.check_output([*VIRSH, "list", "--all", "--uuid"], text=True):
                 with directory_on(self.mountpoint) as directory:
-                    kept.path(directory, kind=KEPT).unlink(missing_ok=True)
-                    kept.path(directory).unlink(missing_ok=True)
+                    life.remove(kept.path(directory, kind=KEPT))
+                    life.remove(kept.path(directory))
                 print(f"{kept.name} has gone to another host, and is no longer defined here", flush=True)
 
     def look(self) -> None:

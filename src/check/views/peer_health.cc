@@ -58,10 +58,12 @@ Task<Status> warn_of_peers(const Reader& reader, const std::vector<HostView>& ho
               {Health::critical, "guests_stopped", "guests cannot use this volume",
                "run 'atsfs resume' on that host, and end those that it does not resume"},
               stopped);
-  warn_of_all(out,
-              {Health::warning, "guests_wait", "requests are waiting",
-               "free some space if the volume or the array is full; else read that host's log"},
-              waiting);
+  warn_of_all(
+      out,
+      {Health::warning, "guests_wait", "requests are waiting, or have failed and paused a guest",
+       "free some space if the volume or the array is full, or raise a quota that 'atsfs du' "
+       "shows to be used up; else read that host's log. Then resume each guest that is paused"},
+      waiting);
   warn_of_all(out,
               {Health::warning, "path_down", "paths to the LUN are down",
                "'atsfs status' on that host names them; check the network and the array's port"},

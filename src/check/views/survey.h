@@ -86,6 +86,8 @@ Task<Result<std::vector<FileView>>> survey_part(const Reader& reader, FileIndex 
 // Those that can be read, by name.
 using Xattrs = std::map<std::string, std::string, std::less<>>;
 Task<Result<Xattrs>> read_xattrs(const Reader& reader, FileId file, bool* is_damaged = nullptr);
+// Its own, and those that it inherits from the directories in its `path`.
+Task<Result<Caps>> caps_of(const Reader& reader, FileId file, std::string path);
 // Like Catalog::path_of(), for a few files.
 Task<Result<std::string>> path_of(const Reader& reader, FileIndex index);
 // Those in which, by its page, a host has met damage.

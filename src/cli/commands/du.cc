@@ -81,6 +81,58 @@ Task<Status> add_file(const check::Reader& reader, const FileView& file,
   co_return ok();
 }
 
+struct DeletedOrigin {
+  uint64_t used_bytes = 0, map_bytes = 0;
+  std::string directory;  // from which it was deleted; empty if that is gone too
+  std::optional<check::OriginView> origin;
+};
+
+Task<Result<DeletedOrigin>> read_deleted_origin(const check::Reader& reader, FileId id) {
+  const Geometry& geometry = reader.geometry();
+  CO_ASSIGN(const auto files, co_await check::examine_files(reader, {id.index}));
+  CO_ASSIGN(const auto inode, co_await reader.table<InodeRecord>({geometry.inode(id.index), 1}));
+  if (files.empty() || files[0].id != id || !inode[0] || inode[0]->record.linked)
+    co_return DeletedOrigin{};
+  CO_ASSIGN(const Maps maps, co_await count_maps(reader, files[0]));
+  DeletedOrigin found{files[0].live_blocks * block_bytes, maps.blocks * block_bytes, "",
+                      files[0].origin};
+  const FileId parent = inode[0]->record.parent;
+  CO_ASSIGN(const auto above,
+            co_await reader.table<InodeRecord>({geometry.inode(parent.index), 1}));
+  if (!above[0] || (above[0]->record.linked && above[0]->record.generation == parent.generation)) {
+    CO_ASSIGN(found.directory, co_await check::path_of(reader, parent.index));
+  }
+  co_return found;
+}
+
+// By the rule of a quota: see guest/quotas.cc. The root has them all already.
+Task<Status> add_deleted_origins(const check::Reader& reader, const std::vector<FileView>& files,
+                                 const std::string& scope, uint32_t depth, Usages& usages) {
+  std::map<FileId, DeletedOrigin> known;
+  std::set<std::pair<std::string, FileId>> counted;
+  for (const FileView& clone : files) {
+    if (clone.path.empty()) continue;
+    std::set<FileId> chain;
+    for (auto link = clone.origin;
+         link && link->path.empty() && chain.insert(link->id.file).second;) {
+      const FileId id = link->id.file;
+      if (!known.contains(id)) {
+        CO_ASSIGN(known[id], co_await read_deleted_origin(reader, id));
+      }
+      const DeletedOrigin& origin = known[id];
+      for (const std::string& path : counted_in(clone, scope, depth)) {
+        const bool is_ours =
+            origin.directory.empty() || (origin.directory + "/").starts_with(path + "/");
+        if (path == "/" || !is_ours || !counted.emplace(path, id).second) continue;
+        usages[path].used_bytes += origin.used_bytes;
+        usages[path].map_bytes += origin.map_bytes;
+      }
+      link = origin.origin;
+    }
+  }
+  co_return ok();
+}
+
 Task<Result<int>> show(const Options& options, const std::string& scope,
                        const check::Reader& reader) {
   const check::FileQuery query{.scope = scope, .reads_small_records = false};
@@ -92,6 +144,7 @@ Task<Result<int>> show(const Options& options, const std::string& scope,
     return add_file(reader, file, counted_in(file, scope, options.depth), usages);
   };
   CO_TRY(co_await check::for_each_index(reader.runtime(), files.size(), work));
+  CO_TRY(co_await add_deleted_origins(reader, files, scope, options.depth, usages));
 
   OrderedJson list = OrderedJson::array();
   Table table{{"PROVISIONED", "USED", "MAPS", "QUOTA", "FILES", "SNAPSHOTS", "PATH"}};

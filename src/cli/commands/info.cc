@@ -3,7 +3,6 @@
 #include "check/views/disk_size.h"
 #include "cli/file_report.h"
 #include "cli/snapshot_calls.h"
-#include "guest/directory_policies.h"
 
 namespace atsfs::cli {
 namespace {
@@ -45,7 +44,9 @@ void print(const FileView& file, uint64_t disk_bytes) {
   if (file.origin) line("clone of:", describe_origin(file));
   line("holder:", describe_holder(file));
   line("protected:", file.is_protected ? "yes" : "no");
-  line("domain:", file.domain);
+  const bool is_in_use = !file.writer.empty() || !file.readers.empty();
+  line("domain:",
+       is_in_use || file.domain.empty() ? file.domain : file.domain + ", when it last ran");
   line("limit:", file.caps ? describe_caps(file.caps) : "");
   if (file.snapshots.empty()) line("snapshots:", "");
   for (const char* heading = "snapshots:"; const SnapshotRow& row : file.snapshots) {
@@ -54,25 +55,12 @@ void print(const FileView& file, uint64_t disk_bytes) {
   }
 }
 
-Task<Status> inherit_caps(const check::Reader& reader, FileView& file) {
-  FileId step = file.id;
-  for (auto depth = std::ranges::count(file.path, '/'); depth > 0; --depth) {
-    CO_ASSIGN(const auto found,
-              co_await reader.table<InodeRecord>({reader.geometry().inode(step.index), 1}));
-    if (!found[0]) break;
-    step = found[0]->record.parent;
-    CO_ASSIGN(check::Xattrs xattrs, co_await check::read_xattrs(reader, step));
-    file.caps = with_inherited(file.caps, decode_caps(xattrs[caps_xattr]));
-  }
-  co_return ok();
-}
-
 Task<Result<int>> show(const ReportOptions& options, FileId id, const check::Reader& reader) {
   CO_ASSIGN(auto files, co_await check::examine_files(reader, {id.index}));
   if (files.empty() || files[0].id != id)
     co_return fail(Code::not_found, "{} has been deleted", options.target);
   FileView& file = files[0];
-  CO_TRY(co_await inherit_caps(reader, file));
+  CO_ASSIGN(file.caps, co_await check::caps_of(reader, file.id, file.path));
   CO_ASSIGN(const uint64_t disk_bytes, co_await check::disk_size_of(reader, file));
   if (options.json) {
     print_json(to_json(file, disk_bytes));

@@ -26,11 +26,11 @@ constexpr Duration gap_between_attempts = 200ms;
 
 struct Options {
   std::string image;
-  bool progress = false;
+  bool force = false, progress = false;
 };
 
 Status take_snapshot(const fs::path& path, int file, const StreamHeader& header) {
-  return create_snapshot_of(file, path.parent_path(), header.name, header.identity);
+  return create_snapshot_of(file, path.parent_path(), header.name, header.identity, header.time);
 }
 
 Status receive_new_image(const fs::path& path, IncomingStream& stream) {
@@ -125,6 +125,10 @@ Result<int> run(const Options& options) {
   }
   if (!fs::is_regular_file(path, error))
     return fail(Code::invalid, "{} is not a file", path.string());
+  // Nothing in a full stream says whose image it is, so the name may be a slip.
+  if (!stream.header().has_base() && !options.force)
+    return fail(Code::exists, "{} exists, and this is a full stream. --force replaces it",
+                path.string());
   ASSIGN(const LockedFile file, hold_alone(path));
   TRY(is_on_atsfs(file.number()) ? update_on_a_volume(path, file, stream)
                                  : update_plain_backup(path, file, stream));
@@ -136,6 +140,7 @@ Action define(CLI::App& app) {
   app.add_option("IMAGE", options->image,
                  "The file that is to have the snapshot's content, on any filesystem")
       ->required();
+  app.add_flag("--force", options->force, "Let a full stream replace what an existing file holds");
   app.add_flag("--progress", options->progress, "Show progress even without a terminal");
   add_examples(app, {"atsfs receive /backup/web.raw < /backup/web-tuesday.stream"});
   return [options] { return run(*options); };

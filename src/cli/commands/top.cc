@@ -85,7 +85,12 @@ std::vector<Json> compare(Sample& before, const Sample& after, Names& names) {
       requests += row[operation].value("per_second", 0.0);
     }
     row["waited_seconds"] = image.value("waited_seconds", 0);
-    if (requests == 0 && row["waited_seconds"] == 0) continue;
+    auto at_limit = [](const Json& of) {
+      return of.is_object() ? of.value("nanoseconds_at_limit", 0.0) : 0.0;
+    };
+    row["share_at_limit"] =
+        std::clamp((at_limit(image) - at_limit(before.images[inode])) / 1e9 / seconds, 0.0, 1.0);
+    if (requests == 0 && row["waited_seconds"] == 0 && row["share_at_limit"] == 0) continue;
     row["image"] = names.of(inode);
     row["limit"] = caps_to_json(decode_caps(image.value("caps", "")));
     row["requests_per_second"] = requests;
@@ -112,7 +117,10 @@ Caps caps_from_json(const Json& limit) {
 
 std::string note_of_wait(const Json& row) {
   const std::string wait = describe_wait(row.value("waited_seconds", 0) * 1s);
-  return wait.empty() ? "" : fmt::format("  ({})", wait);
+  if (!wait.empty()) return fmt::format("  ({})", wait);
+  const double share = row.value("share_at_limit", 0.0);
+  return share == 0 ? ""
+                    : fmt::format("  (held at its limit for {:.0f}% of the time)", 100 * share);
 }
 
 void print_rows(std::string_view heading, const std::vector<Json>& rows, uint64_t most,
@@ -145,7 +153,8 @@ void print_tables(const Options& options, const Json& rates) {
   print_rows("HOST", rates["hosts"], divide_up(options.rows, 2),
              [](const Json& row) { return row.value("host", ""); });
   print_rows("IMAGE", rates["images"], options.rows, [](const Json& row) {
-    return fmt::format("{} on {}", row.value("image", ""), row.value("host", ""));
+    return fmt::format("{} on {}{}", row.value("image", ""), row.value("host", ""),
+                       note_of_caps(caps_from_json(row["limit"])));
   });
 }
 

@@ -284,6 +284,11 @@ my sub prepare_start($storeid, $volname, $vmid, $image) {
     my $writer = PVE::Storage::Custom::Atsfs::Vm::writers($config)->{"$storeid:$volname"} // 'qemu';
     my $is_new = (delete $allocated_by_this_task{"$storeid:$volname"} // 0) == $$;
 
+    # A refusal would also keep HA from restarting such a VM. See journal/only-the-disk-waits.md.
+    my ($drive) = PVE::Storage::Custom::Atsfs::Vm::drive_without_a_thread($config, "$storeid:$volname");
+    print {*STDERR} "WARNING: a stall of the array would freeze this whole VM: give $drive aio=threads, or iothread=1 on a VirtIO "
+        . "disk or with virtio-scsi-single\n" if $drive && $writer eq 'qemu';
+
     if ($source && $is_new) {
         PVE::Storage::Custom::Atsfs::Tickets::admit_to_new_disk($image);
     } elsif ($source && $writer ne 'nobody') {

@@ -27,17 +27,36 @@ sub config($vmid, $node = undef) {
     return eval { PVE::QemuConfig->load_config($vmid, $node) } // {};
 }
 
+my sub drives($config) {
+    my %drives;
+    for my $key (grep { /^(?:ide|sata|scsi|virtio|efidisk|tpmstate)\d+$/ } keys %$config) {
+        my %drive = map { /=/ ? split(/=/, $_, 2) : (file => $_) } split /,/, $config->{$key};
+        $drives{ $drive{file} // $drive{volume} } = { %drive, key => $key };
+    }
+    return \%drives;
+}
+
+my sub is_on($value) { return scalar(($value // q{}) =~ /^(?:1|on|yes|true)$/i) }
+
 # For each attached volume, who writes it: 'qemu', 'swtpm' or 'nobody'.
 sub writers($config) {
     my %writers;
-    for my $key (grep { /^(?:ide|sata|scsi|virtio|efidisk|tpmstate)\d+$/ } keys %$config) {
-        my %drive = map { /=/ ? split(/=/, $_, 2) : (file => $_) } split /,/, $config->{$key};
-        my $is_only_read = ($drive{media} // q{}) eq 'cdrom'
-            || grep { ($_ // q{}) =~ /^(?:1|on|yes|true)$/i } @drive{qw(ro snapshot)};
-        $writers{ $drive{file} // $drive{volume} } =
-            $is_only_read ? 'nobody' : $key =~ /^tpm/ ? 'swtpm' : 'qemu';
+    my $drives = drives($config);
+    for my $volid (keys %$drives) {
+        my $drive = $drives->{$volid};
+        my $is_only_read = ($drive->{media} // q{}) eq 'cdrom' || grep { is_on($_) } @$drive{qw(ro snapshot)};
+        $writers{$volid} = $is_only_read ? 'nobody' : $drive->{key} =~ /^tpm/ ? 'swtpm' : 'qemu';
     }
     return \%writers;
+}
+
+# The drive's name, if QEMU's main thread submits its writes. Proxmox's default mode is io_uring.
+sub drive_without_a_thread($config, $volid) {
+    my $drive = drives($config)->{$volid};
+    return if !$drive || $drive->{key} =~ /^(?:efi|tpm)/ || ($drive->{aio} // q{}) eq 'threads';
+    my $can_have_one = $drive->{key} =~ /^virtio/
+        || ($drive->{key} =~ /^scsi/ && ($config->{scsihw} // q{}) eq 'virtio-scsi-single');
+    return $can_have_one && is_on($drive->{iothread}) ? () : $drive->{key};
 }
 
 1;
