@@ -77,6 +77,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [When the array may have lost its cache, or is an older clone](lost-cache.md)
 - [Kernel devices: pass-through on each path, and no io_uring](kernel-devices.md)
 - [Linux LIO: two defects that a first test missed](linux-lio.md)
+- [An array that reports no cache and no FUA](no-cache-and-no-fua.md)
 - [What no host can cure, between it and the array](incurable-on-the-array.md)
 - [One initiator name on two machines](initiator-names.md)
 - [A spare, and a host that was fenced before the upgrade](unrecorded-hosts.md)

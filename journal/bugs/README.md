@@ -669,3 +669,6 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A recovery took a neighbour's disk for a stray one](recovery-missed-a-moving-xml.md)
 - [A test's first `virsh define` hung](libvirts-first-define-hung.md)
 - [The fuzzer of mounts took a former host's record for a stray write](fuzzer-did-not-know-the-former-hosts.md)
+- [`qualify` and `format` wrote to another LUN than they had looked at](the-strangers-lun.md)
+- [Timed fencing let stock LIO pass, and corrupt the volume](timed-fencing-on-lio.md)
+- [Six habits of other arrays stopped the first day](first-day-on-an-array.md)

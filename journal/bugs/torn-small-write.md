@@ -41,7 +41,7 @@ shortcuts. Through the mount, with an array that answers in 200 us, on a busy ma
 | 4 KiB at sector 63, median | 0.24 to 0.31 ms | 2.3 to 2.7 ms |
 | 4 KiB, aligned, median | 0.24 to 0.30 ms | 0.24 to 0.30 ms |
 
-More compare-and-writes are more chances of [SCST's deadlock](../../docs/storage.md#scsts-deadlock). That was not measured.
+More compare-and-writes are more chances of [SCST's deadlock](../../docs/own-storage.md#scsts-deadlock). That was not measured.
 
 **Attacks.** On a socket, 960 ragged writes and zeroings under tears, lost replies and power cuts, and 18 deaths in the middle of one,
 spoilt nothing; c8361e0 fails most such rounds. Nor did ten kinds of error, or a held comparison whose connection was dropped.

@@ -147,7 +147,8 @@ Task<Status> InProcessPath::connect_within(Duration limit) {
   if (!connection->session && !connection->closed) co_await connection->login_ended.wait_for(limit);
   if (is_connected()) co_return ok();
   disconnect();
-  if (array_.is_out_of_sessions()) co_return fail(Code::busy, "the target is out of resources");
+  if (array_.is_out_of_sessions(nexus_))
+    co_return fail(Code::busy, "the target is out of resources");
   co_return fail(Code::not_ready, "cannot log in");
 }
 

@@ -51,6 +51,7 @@ void Connection::on_command(const Pdu& pdu) {
       pdu.data.size() > (terms.immediate_data ? first_burst : 0)) {
     return reject(pdu, Rejection::protocol_error);
   }
+  if (expected > config_.rejects_over_bytes) return reject(pdu, Rejection::out_of_resources);
   Command& command = commands_[tag];
   if (writes && expected > max_transfer_bytes) {
     return answer_command(tag, refusal(sense::invalid_field_in_cdb));
@@ -59,7 +60,7 @@ void Connection::on_command(const Pdu& pdu) {
     return answer_command(tag, {.status = ScsiStatus::task_set_full});
   }
   command.request.tag = tag;
-  command.request.lun = header.lun() | login_.negotiated().is_stranger;
+  command.request.lun = header.lun() | (login_.negotiated().is_stranger && !config_.default_lun);
   std::memcpy(command.request.cdb.data(), &header.bytes[32], command.request.cdb.size());
   command.request.data.assign(pdu.data.begin(), pdu.data.end());
   command.expected_bytes = expected;
@@ -90,7 +91,7 @@ void Connection::ask_for_data_or_submit(Command& command) {
   uint32_t tag = command.request.tag;
   if (!command.gathering) {
     command.transferred_bytes = bytes_taken(command.request);
-    array_.submit(session_, std::move(command.request), post_as(Letter::About::command, tag));
+    array_->submit(session_, std::move(command.request), post_as(Letter::About::command, tag));
     return;
   }
   auto offset = uint32_t(command.request.data.size());
@@ -174,7 +175,7 @@ void Connection::on_management(const Pdu& pdu) {
   }
   for (uint32_t its_tag : unknown_to_array) answer_command(its_tag, {.delivered = false});
   ++managements_in_flight_;
-  array_.manage(session_, *function, victim, post_as(Letter::About::management, tag));
+  array_->manage(session_, *function, victim, post_as(Letter::About::management, tag));
 }
 
 void Connection::answer_management(uint32_t tag, uint8_t response) {

@@ -33,7 +33,7 @@ bool is_intact(std::span<const uint8_t> bytes, size_t its_digest_bytes) {
 
 Connection::Connection(Array& array, const TargetConfig& config, uint16_t portal,
                        std::function<void()> wake, Manner manner)
-    : array_(array),
+    : array_(&array),
       config_(config),
       portal_(portal),
       manner_(manner),
@@ -45,7 +45,7 @@ Connection::~Connection() {
   for (const Letter& letter : mailbox_->close()) {
     if (letter.session) session_ = letter.session;
   }
-  if (session_) array_.disconnect(session_);
+  if (session_) array_->disconnect(session_);
 }
 
 bool Connection::wants_input() const {
@@ -131,8 +131,9 @@ void Connection::read_mail() {
       case Letter::About::login:
         session_ = letter.session;
         if (!session_) {
-          login_answer_ = {array_.is_out_of_sessions() ? LoginStatus::out_of_resources
-                                                       : LoginStatus::service_unavailable};
+          login_answer_ = {array_->is_out_of_sessions({login_.negotiated().initiator, 0, portal_})
+                               ? LoginStatus::out_of_resources
+                               : LoginStatus::service_unavailable};
         }
         answer_login();
         break;
@@ -190,7 +191,8 @@ void Connection::on_login(const Pdu& pdu) {
   }
   if (!login_answer_.complete || login_.negotiated().discovery) return answer_login();
   phase_ = Phase::awaiting_array;
-  array_.login(
+  if (login_.negotiated().is_stranger && config_.default_lun) array_ = config_.default_lun;
+  array_->login(
       {login_.negotiated().initiator, get(pdu.header.bytes, 8, 6), portal_},
       [mailbox = mailbox_](SessionHandle session) {
         mailbox->post({.about = Letter::About::login, .session = std::move(session)});
@@ -229,7 +231,7 @@ void Connection::announce_end() {
 
 void Connection::on_nop(const Pdu& pdu) {
   if (pdu.header[Field::task_tag] == no_tag) return;
-  if (session_ && !array_.answers_pings(session_)) return;
+  if (session_ && !array_->answers_pings(session_)) return;
   Header header(PduKind::nop_in, final_flag, pdu.header[Field::task_tag]);
   header.set(Field::transfer_tag, no_tag);
   size_t echoed = std::min<size_t>(pdu.data.size(), login_.negotiated().send_segment_bytes);
@@ -263,7 +265,7 @@ void Connection::on_logout(const Pdu& pdu) {
   uint32_t tag = pdu.header[Field::task_tag];
   if (commands_.empty()) return answer_logout(tag);
   phase_ = Phase::awaiting_array;
-  array_.manage(session_, Management::abort_task_set, 0, post_as(Letter::About::logout, tag));
+  array_->manage(session_, Management::abort_task_set, 0, post_as(Letter::About::logout, tag));
 }
 
 void Connection::answer_logout(uint32_t tag) {

@@ -30,7 +30,11 @@ class Connection {
 
  private:
   enum class Phase { login, awaiting_array, full_feature, finished };
-  enum class Rejection : uint8_t { protocol_error = 0x04, not_supported = 0x05 };
+  enum class Rejection : uint8_t {
+    protocol_error = 0x04,
+    not_supported = 0x05,
+    out_of_resources = 0x0A
+  };
 
   struct Command {
     Request request;
@@ -70,7 +74,7 @@ class Connection {
   void on_management(const Pdu& pdu);
   void answer_management(uint32_t tag, uint8_t response);
 
-  Array& array_;
+  Array* array_;  // a stranger's changes at its login
   const TargetConfig& config_;
   const uint16_t portal_;
   const Manner manner_;

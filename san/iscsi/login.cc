@@ -99,7 +99,7 @@ LoginStatus Login::identify(const Keys& keys, Bytes& text) {
   if (!config_.admitted.empty() &&
       std::ranges::count(config_.admitted, negotiated_.initiator) == 0) {
     negotiated_.is_stranger = true;
-    if (config_.strangers != Strangers::no_lun) return LoginStatus::not_admitted;
+    if (config_.strangers < Strangers::no_lun) return LoginStatus::not_admitted;
   }
   append_key(text, "TargetPortalGroupTag", std::to_string(portal_));
   return LoginStatus::success;

@@ -12,13 +12,18 @@ namespace atsfs::san {
 
 inline constexpr uint32_t max_text_bytes = 64 * KiB;
 
-enum class Strangers { refuse, hang_up, no_lun };  // what a name that is not admitted meets
+class Array;
+
+// What a name that is not admitted meets.
+enum class Strangers { refuse, hang_up, no_lun, default_lun };
 
 struct TargetConfig {
   std::string name = "iqn.2027-01.dev.atsfs:san";
   std::vector<std::string> portals;   // ADDRESS:PORT; the first is portal 1
   std::vector<std::string> admitted;  // initiator names; if there are none, any is
   Strangers strangers = Strangers::refuse;
+  Array* default_lun = nullptr;              // another LUN, under the same number
+  uint64_t rejects_over_bytes = UINT64_MAX;  // with a Reject PDU, whatever limit the LUN states
   std::optional<Credentials> initiator_credentials, target_credentials;
   bool allows_digests = false;
   bool varied_manner = false;  // each connection draws a Manner of its own

@@ -183,10 +183,16 @@ void Engine::meddle(Management function) {
   once_drained(std::move(drain), [] {});
 }
 
-bool Engine::is_out_of_sessions() const {
-  auto is_connected = [](const auto& entry) { return entry.second->connected; };
-  return sessions.size() >= options.max_sessions &&
-         std::ranges::count_if(sessions, is_connected) >= options.max_sessions;
+bool Engine::is_out_of_sessions(const Nexus& newcomer) const {
+  if (sessions.size() < std::min(options.max_sessions, options.max_sessions_of_a_name))
+    return false;
+  uint32_t all = 0, of_its_name = 0;
+  for (const auto& [nexus, session] : sessions) {
+    if (!session->connected) continue;
+    ++all;
+    of_its_name += nexus.initiator == newcomer.initiator && nexus.portal == newcomer.portal;
+  }
+  return all >= options.max_sessions || of_its_name >= options.max_sessions_of_a_name;
 }
 
 void Engine::queue_login(Login request) {
@@ -205,7 +211,7 @@ void Engine::login(Login request) {
   }
   auto earlier = sessions.find(request.nexus);
   const bool replaces_one = earlier != sessions.end() && earlier->second->connected;
-  if (!replaces_one && is_out_of_sessions()) return request.done(nullptr);
+  if (!replaces_one && is_out_of_sessions(request.nexus)) return request.done(nullptr);
   if (earlier == sessions.end()) return void(start_session(std::move(request)));
   Drain drain;
   disconnect(*earlier->second, true);

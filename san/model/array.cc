@@ -41,9 +41,9 @@ void Array::login(Nexus nexus, std::function<void(SessionHandle)> done,
   engine_->queue_login({std::move(nexus), std::move(done), std::move(dropped)});
 }
 
-bool Array::is_out_of_sessions() const {
+bool Array::is_out_of_sessions(const Nexus& newcomer) const {
   std::lock_guard lock(engine_->lock);
-  return engine_->is_out_of_sessions();
+  return engine_->is_out_of_sessions(newcomer);
 }
 
 CommandId Array::submit(const SessionHandle& session, Request request, Completion done) {

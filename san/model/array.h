@@ -59,7 +59,7 @@ class Array {
   // calls `done` (but see LoginWait); with null if the login is refused. `dropped` is called if the
   // array's side ends the connection, after the completions of its commands.
   void login(Nexus nexus, std::function<void(SessionHandle)> done, std::function<void()> dropped);
-  bool is_out_of_sessions() const;  // which would explain a refusal
+  bool is_out_of_sessions(const Nexus& newcomer) const;  // which would explain a refusal
   CommandId submit(const SessionHandle& session, Request request, Completion done);
   // Completes once the commands concerned have ended. `tag` is for Management::abort_task.
   void manage(const SessionHandle& session, Management function, uint32_t tag, Completion done);

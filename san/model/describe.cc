@@ -162,14 +162,12 @@ Reply report_opcodes(const Cdb& cdb, const Options& options) {
 
 }  // namespace
 
-Reply describe(const Request& request, const Options& options, uint16_t portal, Store& store) {
+Reply describe(const Request& request, const Options& options, Store& store) {
   const Cdb& cdb = request.cdb;
   uint8_t action = service_action_of(cdb);
   switch (opcode_of(cdb)) {
     case Opcode::test_unit_ready:
       return {};
-    case Opcode::inquiry:
-      return inquiry(request, options, portal);
     case Opcode::mode_sense6:
     case Opcode::mode_sense10:
       return mode_sense(cdb, options);

@@ -6,9 +6,10 @@
 
 namespace atsfs::san {
 
-Reply inquiry(const Request& request, const Options& options, uint16_t portal);
+Reply inquiry(const Request& request, const Options& options, uint16_t portal,
+              bool has_new_firmware);
 
-// Any command of Operation::other but REQUEST SENSE, unknown ones included.
-Reply describe(const Request& request, const Options& options, uint16_t portal, Store& store);
+// Any command of Operation::other but INQUIRY and REQUEST SENSE, unknown ones included.
+Reply describe(const Request& request, const Options& options, Store& store);
 
 }  // namespace atsfs::san

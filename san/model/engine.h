@@ -51,7 +51,7 @@ class Engine {
     std::function<void(SessionHandle)> done;
     std::function<void()> dropped;
   };
-  bool is_out_of_sessions() const;
+  bool is_out_of_sessions(const Nexus& newcomer) const;
   void queue_login(Login request);
   void login(Login request);
   void disconnect(Session& session, bool tell_sender);
@@ -150,6 +150,7 @@ class Engine {
   Sense reset_notice() const;
 
   std::array<std::atomic<uint64_t>, 1021> swaps_{};  // COMPARE AND WRITEs that won, by sector
+  std::atomic<bool> is_atomic_ = true;               // see Options::refusal_ends_atomicity
   Instant powered_at_{}, logins_end_at_{};
   Bottleneck controller_, zeroing_, comparing_, inbound_, outbound_;
   std::atomic<uint32_t> places_taken_ = 0;  // in the task set

@@ -62,7 +62,10 @@ Reply Engine::answer_question(Job& job) {
   const Opcode opcode = opcode_of(job.request.cdb);
   if (opcode == Opcode::request_sense) return request_sense(job);
   if (asks_for_port_groups(job.request.cdb)) return report_port_groups(job);
-  Reply reply = describe(job.request, options, session.nexus.portal, medium.store());
+  const bool is_new = faults.is_in_force(Effect::new_firmware, session.nexus, session.id);
+  Reply reply = opcode == Opcode::inquiry
+                    ? inquiry(job.request, options, session.nexus.portal, is_new)
+                    : describe(job.request, options, medium.store());
   if (opcode == Opcode::inquiry && !reply.data.empty() &&
       faults.is_in_force(Effect::unavailable, session.nexus, session.id)) {
     reply.data[0] |= out_of_reach;
@@ -170,7 +173,8 @@ void Engine::compare_and_write(Job& job) {
     job.reply = refusal(sense::unrecovered_read_error);
   } else if (auto differing = std::ranges::mismatch(current, data).in1;
              differing != current.end() &&
-             job.matched_after_swaps != swaps_near(range.first).load()) {
+             job.matched_after_swaps != swaps_near(range.first).load() &&
+             (is_atomic_ || !job.matched_after_swaps)) {
     job.reply = refusal(sense::miscompare);
     job.reply.miscompare_offset = uint32_t(differing - current.begin());
   } else {

@@ -53,6 +53,10 @@ enum class Effect : uint8_t {
   // commands that bring data do nothing.
   short_transfer,
 
+  port_failure,  // whatever needs the medium meets LOGICAL UNIT COMMUNICATION FAILURE
+  no_lun,        // the port takes logins, and shows no LUN
+  new_firmware,  // another revision, which lists one more name for the LUN
+
   slow,        // each command takes `delay` longer to reach the array
   slow_abort,  // aborting these hosts' commands takes `delay`, and they land at the end of it
   cut_off,     // connections drop and logins are refused; commands already sent live on

@@ -15,8 +15,9 @@ enum Page : uint8_t {
   provisioning = 0xB2,
 };
 
-Bytes standard_data(const Options& options) {
-  std::string_view names = "ATSFS   SIMULATED SAN   0001";
+Bytes standard_data(const Options& options, bool has_new_firmware) {
+  const std::string names =
+      fmt::format("{:8.8}{:16.16}{:04}", options.vendor, options.product, 1 + has_new_firmware);
   constexpr uint16_t sam5 = 0x00A0, iscsi = 0x0960, spc4 = 0x0460, sbc3 = 0x04C0;
   Bytes bytes(96);
   bytes[2] = 0x06;  // SPC-4
@@ -35,8 +36,8 @@ Bytes standard_data(const Options& options) {
 
 Bytes identification_page(const Options& options, uint16_t portal) {
   Bytes bytes(32);
-  put(bytes, 4, 4, 0x01'03'00'10);            // binary, the logical unit's NAA name, 16 bytes
-  put(bytes, 8, 8, 0x6'02A75F'000000000ULL);  // a locally administered company id
+  put(bytes, 4, 4, 0x01'03'00'10);  // binary, the logical unit's NAA name, 16 bytes
+  put(bytes, 8, 8, (0x6'000000ULL | options.company) << 36);
   put(bytes, 16, 8, options.serial);
   put(bytes, 24, 4, 0x51'94'00'04);  // iSCSI, the relative target port, 4 bytes
   put(bytes, 30, 2, portal);
@@ -113,16 +114,27 @@ Bytes vital_product_page(uint8_t page, const Options& options, uint16_t portal) 
 
 }  // namespace
 
-Reply inquiry(const Request& request, const Options& options, uint16_t portal) {
+Reply inquiry(const Request& request, const Options& options, uint16_t portal,
+              bool has_new_firmware) {
   bool vital = request.cdb[1] & 0x01;
   uint8_t page = request.cdb[2];
-  Bytes bytes = vital ? vital_product_page(page, options, portal) : standard_data(options);
+  Bytes bytes =
+      vital ? vital_product_page(page, options, portal) : standard_data(options, has_new_firmware);
   if (bytes.empty() || (!vital && page != 0)) return refusal(sense::invalid_field_in_cdb);
+  if (vital && page == identification && has_new_firmware) {
+    const std::string name =
+        fmt::format("\x02\x01{}\x18{:8.8}{:016x}", '\0', options.vendor, options.serial);
+    bytes.insert(bytes.end(), name.begin(), name.end());  // as text, by the vendor's own scheme
+  }
+  if (request.lun != 0 && options.placeholder) {
+    bytes = vital ? Bytes(4) : standard_data({.vendor = options.vendor, .product = "LUNZ"}, false);
+  } else if (request.lun != 0) {
+    bytes[0] = 0x7F;  // nothing is there
+  }
   if (vital) {
     bytes[1] = page;
     put(bytes, 2, 2, bytes.size() - 4);
   }
-  if (request.lun != 0) bytes[0] = 0x7F;  // nothing is there
   return answer(std::move(bytes), get(request.cdb, 3, 2));
 }
 

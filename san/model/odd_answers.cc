@@ -32,6 +32,8 @@ std::optional<Reply> Engine::odd_refusal(Job& job) {
     // No cause given, becoming ready, an operation in progress, and a change of the port's state.
     return refusal({sense::not_ready, any_of<uint16_t>(runtime, {0x0400, 0x0401, 0x0407, 0x040A})});
   }
+  if (needs_medium && suffers(job, Effect::port_failure))
+    return refusal(sense::communication_failure);
   if (stores(operation) && suffers(job, Effect::allocating)) {
     return refusal(sense::space_allocation_in_progress);
   }

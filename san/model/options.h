@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/units.h"
 
@@ -48,6 +49,9 @@ enum class WriteSame { unmapping, no_unmap_bit, none };  // what is not offered 
 struct Options {
   uint64_t bytes = 200 * TiB;
   uint64_t serial = 1;
+  std::string_view vendor = "ATSFS", product = "SIMULATED SAN";
+  uint32_t company = 0x02A75F;  // in its NAA name; this one is locally administered
+  bool placeholder = false;     // as on Dell's Unity: a LUN that is not there calls itself a disk
   uint16_t lowest_aligned_sector = 0;  // only reported, to see the LUN refused
   bool volatile_cache = true;
   uint64_t cache_bytes = 256 * MiB;  // beyond this, the oldest unflushed writes become durable
@@ -63,7 +67,8 @@ struct Options {
   Duration key_change_time{};  // each PERSISTENT RESERVE OUT holds up all later commands so long
   uint32_t max_room_for_keys = UINT16_MAX;  // READ KEYS that offers more is rejected
   uint32_t max_sessions = UINT32_MAX;       // that are connected; a login beyond them is refused
-  bool compare_and_write = true;            // if false it is still advertised, as on tgt
+  uint32_t max_sessions_of_a_name = UINT32_MAX;  // likewise, at each portal
+  bool compare_and_write = true;                 // if false it is still advertised, as on tgt
   // If false LBPRZ is 0, and UNMAP leaves the old data in place. As on Linux LIO, and against SBC,
   // so does WRITE SAME with its unmap bit.
   bool unmap_zeroes = true;
@@ -76,6 +81,8 @@ struct Options {
   bool descriptor_sense = false;  // D_SENSE=1
   // SBC keeps only other COMPARE AND WRITEs from landing between the compare and the write.
   bool loose_compare_and_write = false;
+  // As on Linux LIO: once it has refused a COMPARE AND WRITE, two that overlap in time both win.
+  bool refusal_ends_atomicity = false;
   Duration
       compare_lock_time{};     // as on LIO: each COMPARE AND WRITE holds the LUN's one lock so long
   Duration zeroing_per_mib{};  // added service time of UNMAP and WRITE SAME

@@ -113,15 +113,19 @@ void Engine::accept(const JobHandle& job) {
   Operation operation = job->decoded.operation;
   job->key_when_accepted = job->session->access.key;
   if (operation == Operation::management) return manage(job);
+  if (faults.is_in_force(Effect::no_lun, job->session->nexus, job->session->id))
+    job->request.lun = 1;
   if (waits_for_old_session(*job)) return job->session->parked.push_back(job);
   if (std::optional<Reply> refused = reason_to_refuse(*job)) {
     job->stage = Job::Stage::executed;
     job->reply = std::move(*refused);
+    if (operation == Operation::compare_and_write && options.refusal_ends_atomicity)
+      is_atomic_ = false;
     record(EventKind::refused, *job);
     return send_reply(job);
   }
   job->stage = Job::Stage::inside;
-  if (operation == Operation::compare_and_write && options.loose_compare_and_write)
+  if (operation == Operation::compare_and_write && (options.loose_compare_and_write || !is_atomic_))
     compare_early(*job);
   Duration service = draw(options.service_delay);
   service += time_in_controller(operation);

@@ -38,6 +38,9 @@ constexpr auto fault_kinds = R"(Kinds:
   short-keys    send less of the list of keys than is announced
   target-failure  fail a command in the transport, beside status GOOD; it may run all the same
   short-transfer  move only part of a command's data, and answer GOOD with a residual
+  port-failure  fail whatever needs the medium with 2/08/00; give --portal
+  no-lun        take logins, and show no LUN; give --portal
+  new-firmware  report another revision, and one more name for the LUN
   slow          delay each command by --delay
   slow-abort    make aborting these hosts' commands take --delay; the commands land meanwhile
   cut-off       drop connections and refuse logins
@@ -93,6 +96,8 @@ void add_personality(CLI::App& serve, Options& array) {
   serve.add_option("--max-room-for-keys", array.max_room_for_keys,
                    "Reject a READ KEYS that offers more bytes");
   serve.add_option("--max-sessions", array.max_sessions, "Refuse a login beyond so many");
+  serve.add_option("--max-sessions-of-a-name", array.max_sessions_of_a_name,
+                   "Likewise, for each initiator name and portal");
   serve.add_option("--task-set", array.task_set_size,
                    "Answer TASK SET FULL beyond so many commands, of all hosts together");
   serve.add_option("--command-rate", array.commands_per_second,
@@ -122,6 +127,11 @@ void add_personality(CLI::App& serve, Options& array) {
                  "Let a plain write land between the compare and the write");
   add_parsed(serve, "--compare-lock-time", array.compare_lock_time, parse_duration,
              "Run one COMPARE AND WRITE at a time, each for this long");
+  serve.add_flag("--refusal-ends-atomicity", array.refusal_ends_atomicity,
+                 "Like LIO, let two COMPARE AND WRITEs win once one has been refused");
+  serve.add_flag("--placeholder", array.placeholder,
+                 "Show a disk named LUNZ where there is no LUN");
+  serve.add_option("--company", array.company, "The number of the company in its NAA name");
   serve.add_flag("--terse", array.terse, "Have no pages on limits, provisioning or the cache");
   serve.add_flag("!--no-compare-and-write", array.compare_and_write,
                  "Advertise COMPARE AND WRITE but reject it");
@@ -185,9 +195,14 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   add_choice(serve, "--strangers", options.target.strangers,
              {{"refuse", Strangers::refuse},
               {"hang-up", Strangers::hang_up},
-              {"no-lun", Strangers::no_lun}},
+              {"no-lun", Strangers::no_lun},
+              {"default-lun", Strangers::default_lun}},
              "What a name that is not admitted meets (default refuse)");
   serve.add_option("--admit", options.target.admitted, "Admit only these initiator names");
+  serve.add_option("--vendor", options.vendor, "What INQUIRY gives")->capture_default_str();
+  serve.add_option("--product", options.product, "Likewise")->capture_default_str();
+  add_parsed(serve, "--rejects-over", options.target.rejects_over_bytes, parse_size,
+             "Answer a longer command with a Reject PDU");
   options.target.allows_digests = true;
   serve.add_flag(
       "--allow-digests,!--no-digests", options.target.allows_digests,

@@ -18,7 +18,8 @@ constexpr auto effect_names = std::to_array<std::string_view>({
     "reject-halfway", "recovered-error", "deferred-error", "cut-sense", "abort-late",
     "fail-late", "not-ready", "allocating", "write-protected", "busy", "aca-active", "notice",
     "short-keys", "non-optimised", "standby", "unavailable", "transitioning",
-    "target-failure", "short-transfer", "slow", "slow-abort", "cut-off",
+    "target-failure", "short-transfer", "port-failure", "no-lun", "new-firmware",
+    "slow", "slow-abort", "cut-off",
 });
 // clang-format on
 constexpr std::array<std::string_view, 3> loss_names{"random", "everything", "nothing"};

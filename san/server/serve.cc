@@ -70,10 +70,22 @@ Status serve(ServeOptions options) {
 
   ASSIGN(FileDescriptor lock, lock_directory(options.directory));
   TRY(settle_identity(options, runtime));
+  options.array.vendor = options.vendor;
+  options.array.product = options.product;
   ASSIGN(std::unique_ptr<AuditLog> audit, open_audit_log(options, runtime));
   ASSIGN(auto store, open_store(options));
   Array array(runtime, options.array, std::move(store));
   if (audit) array.audit([&](const AuditEvent& event) { audit->record(event); });
+
+  std::optional<Array> default_lun;
+  if (options.target.strangers == Strangers::default_lun) {
+    ServeOptions others = options;
+    others.directory /= "default-lun";
+    ++others.array.serial;
+    TRY(lock_directory(others.directory));  // which makes it
+    ASSIGN(auto its_store, open_store(others));
+    options.target.default_lun = &default_lun.emplace(runtime, others.array, std::move(its_store));
+  }
 
   Target target(loop.context(), array, options.target);
   std::vector<std::string> urls;

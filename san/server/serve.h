@@ -15,6 +15,7 @@ struct ServeOptions {
   std::vector<std::string> listen{"127.0.0.1:3260"};
   std::optional<uint64_t> memory_bytes;  // if given, the data is in memory and not in files
   Options array;
+  std::string vendor{array.vendor}, product{array.product};
   TargetConfig target;
   AuditOptions audit;
 };

@@ -28,6 +28,11 @@ OpenOptions options_for(const std::string& url) {
   return options;
 }
 
+bool is_timed_volume(std::span<const uint8_t> sector) {
+  const auto volume = decode_superblock(sector, superblock_address);
+  return volume && volume->superblock.timed_fencing;
+}
+
 Task<Result<int>> open_and_run(EventLoop& loop, OpenOptions options, const ObserverWork& work) {
   CO_ASSIGN(std::unique_ptr<Device> device, co_await open_device(loop, options));
   Result<int> result = co_await work(loop, *device);
@@ -69,7 +74,7 @@ Task<Result<int>> join_and_run(Rejoiner& rejoiner, const MemberWork& work) {
 }  // namespace
 
 OpenOptions& login_options() {
-  static OpenOptions options;
+  static OpenOptions options{.is_timed_volume = is_timed_volume};
   return options;
 }
 

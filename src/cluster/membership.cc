@@ -107,7 +107,7 @@ Task<Status> Membership::join(HostIdentity identity) {
             "host named '{}'; try again, or run 'atsfs check'",
             identity_.name);
       }
-      CO_TRY(co_await take_name());
+      CO_TRY(co_await take_name(has_had_its_name));
       co_await clear_former_owners();
       succession_.begin();
       CO_TRY(session_.alive());
@@ -143,7 +143,7 @@ Task<Status> Membership::leave(std::function<bool()> is_checkpointed) {
 
 // Each joiner writes its slot before it reads the others, so of two with one name at least one sees
 // the other. See journal/host-names.md.
-Task<Status> Membership::take_name() {
+Task<Status> Membership::take_name(bool is_a_restart) {
   ATSFS_ASSERT(session_.self().slot.value < session_.geometry().host_slots);
   CO_TRY(co_await registry_.refresh());
   const std::vector<Peer> at_first = registry_.peers();
@@ -152,10 +152,18 @@ Task<Status> Membership::take_name() {
     return peer.is_live() && has_our_initiator_name(peer.record) &&
            peer.record.name != identity_.name;
   };
+  // Where two hosts cannot share the volume, all count as having one name. A restart adds no
+  // host, and to refuse it would end its guests.
+  const bool is_for_one_host = !session_.fencing().keeps_a_reservation() &&
+                               session_.device().info().has_lios_own_backstore &&
+                               guard("timed_volume_on_lio_has_one_host");
+  if (is_for_one_host) spdlog::warn("{}; {}", for_one_host, leave_lios_backstore);
+  const bool must_be_alone = is_for_one_host && !is_a_restart;
   auto is_namesake = [&](const Peer& peer) {
     const bool has_or_asks_for_it =
         !peer.record.is_joining || guard("joiners_respect_each_others_name");
-    return peer.is_live() && (peer.record.name == identity_.name || has_our_initiator(peer)) &&
+    return peer.is_live() &&
+           (peer.record.name == identity_.name || has_our_initiator(peer) || must_be_alone) &&
            peer.slot != session_.self().slot && has_or_asks_for_it;
   };
   // One that is silent may be dead or only stalled, and nothing but its takeover settles that.
@@ -170,6 +178,10 @@ Task<Status> Membership::take_name() {
         heartbeat_.healthy_time() > deadline) {
       const bool is_about_initiator = std::ranges::any_of(registry_.peers(), has_our_initiator);
       CO_TRY(co_await leave([] { return true; }));  // its journal has not begun
+      if (must_be_alone) {
+        co_return fail(Code::exists, "another host has this volume mounted, and {}; {}",
+                       for_one_host, leave_lios_backstore);
+      }
       if (is_about_initiator) {
         co_return fail(Code::exists,
                        "another machine has this volume mounted with the same initiator name; give "
@@ -182,8 +194,8 @@ Task<Status> Membership::take_name() {
     }
     if (ticks == ticks_before_telling_of_a_wait) {
       if (!guard("silent_namesake_is_taken_over_first")) break;
-      spdlog::info("waiting until a silent host that is also named {} has been taken over",
-                   identity_.name);
+      spdlog::info("waiting until a silent host {}has been taken over",
+                   must_be_alone ? "" : fmt::format("that is also named {} ", identity_.name));
     }
     for (const Peer& peer : registry_.peers()) {
       if (!is_namesake(peer)) continue;

@@ -30,7 +30,7 @@ class Membership {
  private:
   bool is_predecessor(const Peer& peer) const;
   bool is_last_slot_to_be_mended() const;
-  Task<Status> take_name();
+  Task<Status> take_name(bool is_a_restart);
   bool has_our_initiator_name(const SlotRecord& record) const;
   Task<> clear_former_owners();
   Task<Status> recover_predecessors();

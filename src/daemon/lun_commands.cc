@@ -13,7 +13,7 @@ Task<Result<Json>> describe(Daemon* daemon, Json request) {
                  {"zeroing", info.zeroing},         {"takes_unmap", info.takes_unmap},
                  {"is_thin", info.is_thin},         {"description", info.description},
                  {"designators", info.designators}, {"model", info.model},
-                 {"fingerprint", info.fingerprint}};
+                 {"fingerprint", info.fingerprint}, {"lios_own", info.has_lios_own_backstore}};
 }
 
 Task<Result<Json>> read_sectors(Daemon* daemon, Json request) {
@@ -63,6 +63,7 @@ Result<DeviceInfo> decode_device_info(const Json& answer) {
   ASSIGN(info.designators, field<Bytes>(answer, "designators"));
   ASSIGN(info.model, field<std::string>(answer, "model"));
   ASSIGN(info.fingerprint, field<uint64_t>(answer, "fingerprint"));
+  info.has_lios_own_backstore = field<bool>(answer, "lios_own").value_or(false);
   return info;
 }
 

@@ -79,9 +79,20 @@ struct DeviceInfo {
   std::string model;        // vendor, product and firmware revision
   // Of this very LUN under this firmware. 0 if it has no name, or has been seen under two.
   uint64_t fingerprint = 0;
+  // Linux LIO's iblock or fileio, where a notice can end the atomicity of COMPARE AND WRITE.
+  bool has_lios_own_backstore = false;
   bool preemption_drains = false;  // see Device::trust_preemption_on()
   uint64_t resets_noticed = 0;     // by anyone; one reset may count several times
 };
+
+// For operators, where DeviceInfo::has_lios_own_backstore. See
+// journal/bugs/timed-fencing-on-lio.md.
+inline constexpr std::string_view for_one_host =
+    "with timed fencing only one host can safely use this LUN, as Linux LIO's own backstores let "
+    "two "
+    "win one COMPARE AND WRITE";
+inline constexpr std::string_view leave_lios_backstore =
+    "use a LUN of LIO's user backstore (see docs/own-storage.md)";
 
 struct PathState {
   std::string name;

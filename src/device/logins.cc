@@ -30,6 +30,7 @@ Result<std::string> read_secret(const std::string& file) {
   if (!stream) return fail_with_errno(Code::invalid, "cannot read {}", file);
   std::string secret;
   std::getline(stream, secret);
+  if (secret.ends_with('\r')) secret.pop_back();  // it was saved on Windows
   if (secret.empty() || secret.size() > max_secret_bytes) {
     return fail(Code::invalid, "the first line of {} must be a CHAP secret of 1 to {} bytes", file,
                 max_secret_bytes);
@@ -60,17 +61,21 @@ Names names_for(EventLoop& loop, const OpenOptions& options, const Identity& ide
       identity.goes_by_port && login.portal_group ? number_at_port(given, login) : identity.number;
   login.session_id = bound.value_or(session_id_from(number, login));
   if (login.chap_user.empty()) login.chap_user = given.empty() ? login.initiator : given;
-  // The lock of NAME:observer gives no right to NAME.
-  if (given.empty() || (identity.has_observers_name && login.lock)) return {login};
+  login.is_timed_volume = options.is_timed_volume;
+  if (given.empty()) return {login};
 
   IscsiLogin plain = login;
   plain.initiator = given;
   plain.naming = options.role == KeyKind::observer && !bound ? Naming::borrowed : Naming::hosts;
   if (login.initiator == plain.initiator) return {plain};
-  IscsiLogin observer = login;
-  observer.initiator = given + ":observer";
-  observer.session_id = loop.random();
-  return {login, IscsiPath::Fallback{plain, observer}};
+  IscsiLogin onlooker = login;
+  onlooker.initiator = given;
+  onlooker.session_id = loop.random();
+  // The lock of NAME:observer gives no right to NAME.
+  if (identity.has_observers_name && login.lock) return {login, onlooker};
+  IscsiLogin observer = onlooker;
+  observer.initiator += ":observer";
+  return {login, onlooker, IscsiPath::Fallback{plain, observer}};
 }
 
 // A default name belongs to the group at which it was first used. A link is made whole or not at

@@ -117,6 +117,7 @@ OpenOptions options_to_look(const OpenOptions& host, const NameInUse& use) {
           .role = use.is_reserved ? KeyKind::observer : KeyKind::host,
           .initiator_name = host.initiator_name,
           .chap_secret_file = host.chap_secret_file,
+          .is_timed_volume = host.is_timed_volume,
           .read_only = true,
           .device = {.shared_registrations = host.device.shared_registrations}};
 }

@@ -78,6 +78,7 @@ struct OpenOptions {
   std::string chap_secret_file;
   // Records have checksums of their own, so only a program that carries guests' data needs digests.
   WithoutDigests without_digests = WithoutDigests::go_on;
+  IsTimedVolume is_timed_volume = nullptr;
   // It will not write. On a kernel device it can then share the key of a daemon on this machine.
   bool read_only = false;
   // iSCSI sessions in all, through the portals in turn. Each path has one in any case.

@@ -231,5 +231,35 @@ TEST(Troubles, WhatBefallsTheWholeArrayIsHeldAgainstNoPath) {
   }
 }
 
+TEST(FailingPort, FailsNoCommandThatAnotherCanCarryOut) {
+  for (const bool has_fua : {true, false}) {
+    expect_guarded("failed_command_tries_the_other_ports", [&] {
+      DeviceRig rig({.force_unit_access = has_fua});
+      Device& device = rig.join("alpha", DeviceRig::key_of(1), 3);
+      for (const uint16_t portal : {1, 3}) {
+        rig.array.inject(
+            {.effect = port_failure,
+             .scope = {.portal = portal,
+                       .operations = {has_fua ? Operation::write : Operation::flush}}});
+      }
+      for (uint8_t value = 1; value < 10; ++value) {
+        if (!rig.write(device, value, value)) return false;
+      }
+      rig.array.power_cut({.loss = san::PowerCut::Loss::everything});
+      EXPECT_EQ(rig.on_medium(1), 1);
+      EXPECT_EQ(rig.on_medium(9), 9);
+      return device.paths()[0].trouble == "failing" && device.paths()[1].trouble.empty();
+    });
+  }
+}
+
+TEST(FailingPort, IsNotBlamedForWhatEveryPortFails) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", DeviceRig::key_of(1), 2);
+  rig.array.inject({.effect = port_failure});
+  EXPECT_TRUE(failed_with(rig.write(device, 8, 1), Code::io));
+  for (const PathState& path : device.paths()) EXPECT_EQ(path.trouble, "");
+}
+
 }  // namespace
 }  // namespace atsfs

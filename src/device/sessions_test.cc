@@ -233,8 +233,9 @@ TEST(Identity, WhatFollowsAPagesEndIsNoPartOfIt) {
       path = std::make_unique<PaddingPath>(std::move(path), padding++);
     }
     auto device = rig.world.run(open_paths(rig.world, std::move(paths)));
+    const bool has_one_identity = device && (*device)->info().fingerprint != 0;
     if (device) rig.world.run((*device)->close());
-    return device.has_value();
+    return has_one_identity;
   });
 }
 

@@ -29,6 +29,25 @@ Task<Status> try_increment(Trial& trial, Initiator& racer, uint64_t value, uint3
   co_return ok();
 }
 
+// An array may allow a host only a few sessions. Those that fit then send several commands each.
+Task<Result<std::vector<Initiator*>>> gather_racers(Trial& trial) {
+  std::vector<Initiator*> racers{trial.judge};
+  const uint32_t wanted = trial.options.essentials_only ? 4 : 8;
+  while (racers.size() < wanted) {
+    const Result<Initiator*> racer = co_await trial.log_in(uint32_t(racers.size()));
+    if (failed_with(racer, Code::busy) && racers.size() >= 2) break;
+    CO_ASSIGN(racers.emplace_back(), racer);
+  }
+  for (size_t next = 0; racers.size() < wanted; ++next) racers.push_back(racers[next]);
+  co_return racers;
+}
+
+void dismiss(const Trial& trial, std::span<Initiator* const> racers) {
+  for (Initiator* racer : racers) {
+    if (racer != trial.judge) racer->path().disconnect();
+  }
+}
+
 const char* name_of(Zeroing means) {
   switch (means) {
     case Zeroing::unmapping_write_same:
@@ -137,18 +156,43 @@ Task<Observation> check_compare_and_write(Trial& trial) {
   CO_ASSIGN(uint64_t counter, co_await read_counter(trial, *trial.judge));
   if (won || counter != 0) co_return fail(Code::unsupported, "it wrote despite a difference");
 
-  std::vector<Initiator*> racers{trial.judge};
-  uint32_t sessions = trial.options.essentials_only ? 4 : 8;
-  for (uint32_t identity = 1; identity < sessions; ++identity) {
-    CO_ASSIGN(racers.emplace_back(), co_await trial.log_in(identity));
+  CO_ASSIGN(const auto racers, co_await gather_racers(trial));
+  const Observation seen = co_await race(trial, racers);
+  dismiss(trial, racers);
+  co_return seen;
+}
+
+// For each COMPARE AND WRITE that Linux LIO's own backstores refuse, they let one more run at a
+// time, for good.
+Task<Observation> race_after_refusals(Trial& trial, std::vector<Initiator*> racers) {
+  Observation seen = co_await race(trial, std::move(racers));
+  if (!failed_with(seen, Code::damaged)) co_return seen;
+  co_return fail(Code::unsupported,
+                 "{}: COMPARE AND WRITE stops being atomic once the array has refused one. Create "
+                 "this LUN anew before any other use. If the array is Linux LIO, {}",
+                 seen.error().message, leave_lios_backstore);
+}
+
+// With timed fencing no reservation has a command refused, so the notice of a reset must do that.
+// A race can miss the defect, and a mount goes by the array's name, so the name is enough here too.
+Task<Observation> check_race_after_a_notice(Trial& trial) {
+  if (trial.lun.has_lios_own_backstore())
+    co_return fail(Code::unsupported, "{}; {}", for_one_host, leave_lios_backstore);
+  CO_ASSIGN(const auto racers, co_await gather_racers(trial));
+  CO_TRY(scsi::to_status(co_await trial.judge->path().reset_unit(), "reset the LUN"));
+  for (Initiator* racer : racers) {
+    if (!racer->path().is_connected()) CO_TRY(co_await racer->connect());
+    CO_TRY(co_await try_swap(trial, *racer, counter_at(0), counter_at(0)));
   }
-  co_return co_await race(trial, racers);
+  const Observation seen = co_await race_after_refusals(trial, racers);
+  dismiss(trial, racers);
+  co_return seen;
 }
 
 // Through the Device that a host would use, so that it chooses the same commands.
 Task<Observation> check_zeroing(Trial& trial) {
   std::vector<std::unique_ptr<Path>> paths;
-  CO_ASSIGN(paths.emplace_back(), trial.make_path(1));
+  CO_ASSIGN(paths.emplace_back(), trial.make_active_path(1));
   CO_ASSIGN(auto device, co_await open_paths(trial.runtime, std::move(paths)));
   trial.interrupt = [&device] { device->abandon("the array does not answer"); };
   Observation observation = co_await zero_and_verify(trial, *device);

@@ -1,5 +1,7 @@
 #include <algorithm>
 
+#include "base/task_group.h"
+#include "device/scsi/in_words.h"
 #include "qualify/draining.h"
 
 namespace atsfs::qualify {
@@ -94,6 +96,10 @@ std::string describe_preemption(const DrainTrial& drain) {
   return doubt + ", so each takeover will also reset the LUN";
 }
 
+Task<Status> expect_good(Initiator& initiator, const Command& command) {
+  co_return scsi::to_status(co_await initiator.send(command), "send " + scsi::in_words(command));
+}
+
 Task<Status> expect_reserved(Trial& trial, std::string after) {
   CO_ASSIGN(bool reserved, co_await trial.judge->is_reserved());
   if (!reserved) co_return fail(Code::unsupported, "the reservation is gone after {}", after);
@@ -176,7 +182,7 @@ Task<Observation> check_rejoin(Trial& trial) {
   DrainTrial drain(trial, trial.options.essentials_only ? 2 : 5);
   while (drain.wants_another_round()) {
     Initiator& old_session = *session;
-    CO_ASSIGN(auto path, trial.make_path(1));
+    CO_ASSIGN(auto path, trial.make_active_path(1));
     session =
         trial.initiators.emplace_back(std::make_unique<Initiator>(trial.runtime, std::move(path)))
             .get();
@@ -194,16 +200,33 @@ Task<Observation> check_rejoin(Trial& trial) {
       drain.rounds());
 }
 
-// The checks before this one have had commands refused, as every takeover does. For each COMPARE
-// AND WRITE that Linux LIO's own backstores refuse, they let one more run at a time, for good.
+// The checks before this one have had commands refused, as every takeover does.
 Task<Observation> check_race_after_fencing(Trial& trial) {
   CO_ASSIGN(Initiator * subject, co_await registered_subject(trial));
-  Observation seen = co_await race(trial, {trial.judge, subject, trial.judge, subject});
-  if (!failed_with(seen, Code::damaged)) co_return seen;
-  co_return fail(Code::unsupported,
-                 "{}: COMPARE AND WRITE stops being atomic once the array has refused one. Create "
-                 "this LUN anew before any other use",
-                 seen.error().message);
+  co_return co_await race_after_refusals(trial, {trial.judge, subject, trial.judge, subject});
+}
+
+// See journal/bugs/scst-deadlock.md. An SCST with that defect has hung within two rounds.
+Task<Observation> check_deadlock(Trial& trial) {
+  constexpr int rounds = 1500;
+  CO_ASSIGN(Initiator * subject, co_await registered_subject(trial));
+  const auto change =
+      scsi::reservation_out(Action::register_over_any_key, 0, judge_key, trial.persistence);
+  Bytes page(8 * sector_bytes);
+  const iovec into = as_iovec(page);
+  const Command read = scsi::read(trial.window.first, {&into, 1});
+  const auto swap = scsi::compare_and_write(trial.window.first + 1, {}, {}, false);
+  CO_TRY(co_await trial.judge->fill({trial.window.first, 8}, 0));
+  for (int round = 0; round < rounds; ++round) {
+    TaskGroup three(trial.runtime);
+    three.spawn(expect_good(*trial.judge, change));
+    three.spawn(expect_good(*subject, read));
+    three.spawn(expect_good(*subject, swap));
+    CO_TRY(co_await three.join());
+  }
+  co_return fmt::format(
+      "a change of keys, a READ and a COMPARE AND WRITE met {} times, and all were answered",
+      rounds);
 }
 
 Task<Observation> check_registrations(Trial& trial) {

@@ -37,7 +37,9 @@ constexpr Check checks[] = {
     {"reset", check_reset, true},
     {"rejoin", check_rejoin, true},
     {"race after fencing", check_race_after_fencing, true},
+    {"race after a notice", check_race_after_a_notice},
     {"registrations", check_registrations, true, false},
+    {"deadlock", check_deadlock, true},
 };
 
 // Cuts every session if the array leaves `step` waiting. A window that is slow to fill or to read
@@ -139,25 +141,55 @@ std::unexpected<Error> two_luns(Trial& trial, Initiator& other) {
       trial.judge->path().name(), other.path().name());
 }
 
+// A transition is waited for. A port that will not say is left to the checks.
+Task<PortState> settled_state(Trial& trial, Initiator& initiator, const LunIdentity& lun) {
+  const scsi::Send send = [&](const Command& command) { return initiator.send(command); };
+  for (const Instant end = trial.runtime.now() + step_limit / 2;;) {
+    const auto state = co_await scsi::read_port_state(send, lun.port_group);
+    if (state != PortState::transitioning || trial.runtime.now() >= end)
+      co_return state.value_or(PortState::optimised);
+    co_await trial.runtime.sleep(200ms);
+  }
+}
+
 // A path that does not answer now could be any LUN later, so that is a failure too.
 Task<Status> identify(Trial& trial) {
-  CO_ASSIGN(trial.judge, co_await trial.log_in(0));
-  CO_ASSIGN(trial.lun, co_await read_identity(trial.runtime, trial.judge->path()));
-  const uint32_t paths = std::max(trial.options.urls, trial.options.kernel_paths);
-  for (uint32_t index = 1; index < paths; ++index) {
-    // Not identity 1, which may have the name of a host that is using the LUN.
-    CO_ASSIGN(Initiator * other, co_await trial.log_in(paths + index));
-    const auto lun = co_await read_identity(trial.runtime, other->path());
+  CO_ASSIGN(trial.judge, co_await trial.log_in(0, 0));
+  CO_ASSIGN(const LunIdentity first, co_await read_identity(trial.runtime, trial.judge->path()));
+  trial.active_places.clear();
+  trial.lun = first;
+  for (uint32_t place = 0; place < trial.paths(); ++place) {
+    Initiator* other = trial.judge;
+    Result<LunIdentity> lun = first;
+    if (place > 0) {
+      // Not identity 1, which may have the name of a host that is using the LUN.
+      CO_ASSIGN(other, co_await trial.log_in(trial.paths() + place, place));
+      lun = co_await read_identity(trial.runtime, other->path());
+    }
     const std::string name = other->path().name();
     if (!lun) co_return fail(lun.error().code, "{}: {}", name, lun.error().message);
-    if (!lun->is_same_lun(trial.lun)) {
+    if (!lun->is_same_lun(first)) {
       co_return fail(Code::invalid, "{} leads to {}, and not to {}; give only paths to one LUN",
-                     name, lun->description, trial.lun.description);
+                     name, lun->description, first.description);
     }
+    const PortState state = co_await settled_state(trial, *other, *lun);
+    if (is_active(state)) trial.active_places.push_back(place);
+    if (!is_active(state))
+      trial.idle_paths.push_back(fmt::format("{} is {}", name, name_of(state)));
+    if (place == 0) continue;
     const bool are_alike = co_await look_alike(trial.runtime, *trial.judge, *other);
     if (!are_alike) co_return two_luns(trial, *other);
     if (!other->path().is_connected()) co_return fail(Code::not_ready, "{} has hung up", name);
     other->path().disconnect();
+    // The later ones are compared with a path that can read.
+    if (trial.active_places == std::vector{place}) {
+      trial.judge->path().disconnect();
+      CO_ASSIGN(trial.judge, co_await trial.log_in(0, place));
+    }
+  }
+  if (trial.active_places.empty()) {
+    co_return fail(Code::not_ready, "{}; give the paths to the array's active ports too",
+                   fmt::join(trial.idle_paths, ", and "));
   }
   co_return ok();
 }
@@ -165,6 +197,9 @@ Task<Status> identify(Trial& trial) {
 // Learns what the LUN is and who uses it.
 Task<Result<Tag>> survey(Trial& trial, Report& report) {
   CO_TRY(co_await identify(trial));
+  report.fencing_was_out_of_reach = trial.options.reservations && trial.has_one_identity();
+  report.may_deadlock =
+      trial.options.reservations && trial.lun.may_be_scst() && guard("scst_is_not_fit_unprovoked");
   bool has_watched = false;
   CO_ASSIGN(Occupancy by_keys, co_await occupancy_by_keys(trial, has_watched));
   CO_ASSIGN(trial.traits, co_await read_traits(trial.runtime, trial.judge->path()));
@@ -229,9 +264,8 @@ Task<Result<Bytes>> begin(Trial& trial, Tag& tag) {
     co_return taken_meanwhile();
   }
   // Two LUNs may be alike in all that identify() reads, but only one has the tag.
-  const uint32_t paths = std::max(trial.options.urls, trial.options.kernel_paths);
-  for (uint32_t index = 1; index < paths; ++index) {
-    CO_ASSIGN(Initiator * other, co_await trial.log_in(paths + index));
+  for (const uint32_t place : std::span(trial.active_places).subspan(1)) {
+    CO_ASSIGN(Initiator * other, co_await trial.log_in(trial.paths() + place, place));
     const std::optional<bool> is_seen = co_await tag.is_seen_by(trial, *other);
     other->path().disconnect();
     if (is_seen == false) co_return two_luns(trial, *other);
@@ -332,8 +366,15 @@ Task<Status> restore(Trial& trial, const Tag& tag, const Bytes& content) {
   co_return restored;
 }
 
+bool is_called_for(const Check& check, const Options& options) {
+  if (check.run == check_deadlock) return options.provoke;
+  if (check.run == check_race_after_a_notice)
+    return !options.reservations && guard("timed_trial_races_after_a_notice");
+  return check.essential || !options.essentials_only;
+}
+
 Task<Finding> run_check(Trial& trial, const Check& check) {
-  if (trial.options.kernel_paths == 1 && check.fencing) {
+  if (trial.has_one_identity() && check.fencing) {
     co_return {check.name, Verdict::not_tested, "it needs two paths"};
   }
   if (trial.options.kernel_paths > 0 &&
@@ -348,7 +389,9 @@ Task<Finding> run_check(Trial& trial, const Check& check) {
   Observation seen = co_await within_limit(trial, check.run(trial));
   if (seen) co_return {check.name, Verdict::passed, *seen};
   std::string reason = seen.error().message;
-  if (check.fencing && trial.judge->path().naming() == Naming::hosts) {
+  if (check.run == check_deadlock) {
+    reason += ". If the LUN hangs, restart the target, and see docs/own-storage.md";
+  } else if (check.fencing && trial.judge->path().naming() == Naming::hosts) {
     reason += fmt::format(". It may be that {}", needs_a_name_each);
   }
   co_return {check.name, Verdict::failed, reason};
@@ -375,18 +418,20 @@ const char* reason_not_to_test(Occupancy occupancy) {
 
 Verdict Report::verdict() const {
   if (std::ranges::count(findings, Verdict::failed, &Finding::verdict) > 0) return Verdict::failed;
-  return occupancy == Occupancy::free && !fencing_was_out_of_reach ? Verdict::passed
-                                                                   : Verdict::not_tested;
+  return occupancy == Occupancy::free && !fencing_was_out_of_reach && !may_deadlock
+             ? Verdict::passed
+             : Verdict::not_tested;
 }
 
 std::vector<std::string> Report::warnings() const {
-  const bool is_scst = model.starts_with("SCST_");
-  // TrueNAS has also shipped FreeBSD's target and LIO, so its name leaves a doubt.
-  if (!is_scst && !model.starts_with("TrueNAS iSCSI Disk")) return {};
+  if (!may_deadlock) return {};
   return {fmt::format(
-      "{}, which can deadlock the whole LUN until the target is restarted. No check here shows "
-      "whether yours does. See \"SCST's deadlock\" in docs/storage.md.",
-      is_scst ? "This array is SCST" : "TrueNAS SCALE is built on SCST")};
+      "{}, which can deadlock the whole LUN on reservation commands until the target is restarted. "
+      "If yours has the cure, show that with --provoke, which otherwise hangs the target for all "
+      "its "
+      "users. Or give --fencing timed, which is weaker. See \"SCST's deadlock\" in "
+      "docs/own-storage.md.",
+      model.starts_with("SCST_") ? "This array is SCST" : "TrueNAS SCALE is built on SCST")};
 }
 
 Task<Status> require_one_lun(Runtime& runtime, PathMaker make_path, Options options) {
@@ -396,11 +441,11 @@ Task<Status> require_one_lun(Runtime& runtime, PathMaker make_path, Options opti
 
 Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options options) {
   Trial trial{.runtime = runtime, .options = options};
-  trial.make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
-    ASSIGN(auto path, make_path(identity));
+  trial.make_path = [&](uint32_t identity, uint32_t place) -> Result<std::unique_ptr<Path>> {
+    ASSIGN(auto path, make_path(identity, place));
     return make_wary(trial, std::move(path));
   };
-  Report report{.fencing_was_out_of_reach = options.reservations && options.kernel_paths == 1};
+  Report report;
   CO_ASSIGN(Tag tag, co_await within_limit(trial, survey(trial, report)));
 
   const char* obstacle = reason_not_to_test(report.occupancy);
@@ -418,7 +463,7 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
   }
   Status is_free = ok();
   for (const Check& check : checks) {
-    if (options.essentials_only && !check.essential) continue;
+    if (!is_called_for(check, options)) continue;
     if (obstacle || (check.fencing && !options.reservations)) {
       report.findings.push_back(
           {check.name, Verdict::not_tested,
@@ -427,6 +472,8 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
       const Instant start = runtime.now();
       report.findings.push_back(co_await run_check(trial, check));
       report.findings.back().took = runtime.now() - start;
+      if (check.run == check_deadlock && report.findings.back().verdict == Verdict::passed)
+        report.may_deadlock = false;
       is_free = co_await within_limit(trial, require_still_free(trial));
       if (failed_with(is_free, Code::busy)) break;
     }
@@ -448,6 +495,10 @@ Task<Result<Report>> qualify(Runtime& runtime, PathMaker make_path, Options opti
   }
   if (trial.preemption_drains && report.verdict() == Verdict::passed) {
     report.drains_on = trial.lun.fingerprint();
+  }
+  if (!trial.idle_paths.empty()) {
+    report.findings.push_back(
+        {"idle ports", Verdict::not_tested, fmt::format("{}", fmt::join(trial.idle_paths, "; "))});
   }
   report.findings.push_back({"power loss", Verdict::not_tested,
                              "only cutting the power shows that flushed data and keys survive it"});

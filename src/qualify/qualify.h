@@ -1,7 +1,9 @@
 // Tests whether a LUN can keep atsfs's promises, by what it does and not by what it says.
 //
 // Invariants:
-// - Nothing is changed until every path has been seen to lead to the same LUN.
+// - Nothing is changed until every path has been seen to lead to the same LUN, and no session
+// carries
+//   anything until it has been seen to lead there too.
 // - A LUN that has keys, a reservation or an atsfs volume is only read.
 // - So is one that holds other data, unless the caller vouches that nobody is using it.
 // - Otherwise the tests write only to one small window, and put its content back. A tag keeps
@@ -20,15 +22,16 @@
 namespace atsfs::qualify {
 
 // The same number gives the same path identity. Numbers 0 and 1 have different initiator names,
-// if the array admits two.
-using PathMaker = std::function<Result<std::unique_ptr<Path>>(uint32_t identity)>;
+// if the array admits two. `place` is that of a URL or a kernel path in their list.
+using PathMaker = std::function<Result<std::unique_ptr<Path>>(uint32_t identity, uint32_t place)>;
 
 struct Options {
   bool essentials_only = false;  // without the measurements
   bool reservations = true;      // false for timed fencing
   bool force = false;            // nobody is using the data that the LUN holds
+  bool provoke = false;          // try for SCST's deadlock, which hangs the whole target
   uint32_t registrations = 256;  // how many to try to fit
-  uint32_t urls = 1;             // which the identities take in turn
+  uint32_t urls = 1;             // whose active ones the identities take in turn
   // If not 0, there are only this many identities, and connect() does not log in anew.
   uint32_t kernel_paths = 0;
 };
@@ -54,12 +57,13 @@ struct Report {
   Occupancy occupancy = Occupancy::free;
   std::vector<Finding> findings;
   bool fencing_was_out_of_reach = false;  // it takes two identities
+  bool may_deadlock = false;              // it may be SCST, and was not provoked
   bool replaced_a_trial = false;          // a write of which may be on its way
   uint64_t drains_on = 0;  // the LUN's fingerprint, if a preemption alone was shown to drain
 
   // Failed if any check failed; passed only if the LUN was free to be tested.
   Verdict verdict() const;
-  // Known defects of this kind of array that no check provokes. They leave the verdict alone.
+  // Known defects of this kind of array that no check has provoked, each with the next step.
   std::vector<std::string> warnings() const;
 };
 

@@ -43,7 +43,7 @@ class LyingPath final : public Path {
 Result<Report> attempt(DeviceRig& rig, Options options, const Lie& lie = {},
                        bool stable_isid = true) {
   uint64_t logins = 0;
-  auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+  auto make_path = [&](uint32_t identity, uint32_t) -> Result<std::unique_ptr<Path>> {
     san::Nexus nexus{fmt::format("iqn:qualify:{}", identity), stable_isid ? 1 : ++logins};
     return std::make_unique<LyingPath>(rig, nexus, lie);
   };
@@ -131,6 +131,59 @@ TEST(Qualify, NeedsReservationsUnlessFencingIsTimed) {
   DeviceRig rig({.reservations = san::Reservations::none});
   EXPECT_THAT(failures(run(rig)), ElementsAre("reservation"));
   EXPECT_EQ(run(rig, {.reservations = false}).verdict(), Verdict::passed);
+}
+
+TEST(Qualify, FindsWhatANoticeDoesToCompareAndWriteUnderTimedFencing) {
+  expect_guarded("timed_trial_races_after_a_notice", [] {
+    DeviceRig rig({.refusal_ends_atomicity = true});
+    return failures(run(rig, {.essentials_only = true, .reservations = false})) ==
+           std::vector<std::string>{"race after a notice"};
+  });
+}
+
+TEST(Qualify, CallsScstFitOnlyOnceItHasBeenProvoked) {
+  expect_guarded("scst_is_not_fit_unprovoked", [] {
+    DeviceRig rig({.vendor = "SCST_BIO"});
+    EXPECT_EQ(run(rig, {.essentials_only = true, .provoke = true}).verdict(), Verdict::passed);
+    return run(rig, {.essentials_only = true}).verdict() == Verdict::not_tested;
+  });
+}
+
+// It never answers a COMPARE AND WRITE that is sent along with a change of keys and a READ.
+TEST(Qualify, ProvokesADeadlockUnderAnyName) {
+  DeviceRig rig;
+  std::map<san::Operation, Instant> sent;
+  rig.array.intercept([&](const san::CommandView& command) {
+    using enum san::Operation;
+    const Instant now = sent[command.operation] = rig.world.now();
+    const bool hangs =
+        command.operation == compare_and_write && sent[reserve_out] == now && sent[read] == now;
+    return hangs ? san::Treatment{san::Effect::hold_inside} : san::Treatment{};
+  });
+  EXPECT_THAT(failures(run(rig, {.essentials_only = true})), IsEmpty());
+  EXPECT_THAT(failures(run(rig, {.essentials_only = true, .provoke = true})),
+              ElementsAre("deadlock"));
+}
+
+// It looks like the first in all but its name.
+TEST(Qualify, WritesThroughNoSessionThatLeadsToAnotherLun) {
+  expect_guarded("trials_session_is_shown_its_lun", [] {
+    DeviceRig rig;
+    san::Array other(rig.world, {.serial = 2});
+    auto make_path = [&](uint32_t identity, uint32_t) -> Result<std::unique_ptr<Path>> {
+      return std::make_unique<san::InProcessPath>(
+          rig.world, identity == 1 ? other : rig.array,
+          san::Nexus{fmt::format("iqn:trial:{}", identity)});
+    };
+    std::ignore = rig.world.run(qualify(rig.world, make_path, {.essentials_only = true}));
+    return other.counters()["trial"][size_t(san::Operation::compare_and_write)].commands == 0;
+  });
+}
+
+TEST(Qualify, WaitsForAPortInTransition) {
+  DeviceRig rig({.alua = san::Alua::announced});
+  rig.array.inject({.effect = san::Effect::transitioning, .duration = 20s});
+  EXPECT_EQ(run(rig, {.essentials_only = true}).verdict(), Verdict::passed);
 }
 
 TEST(Qualify, CatchesARaceWithTwoWinners) {
@@ -242,7 +295,7 @@ TEST(Qualify, CatchesKernelPathsThatTheArrayTakesForOne) {
   for (bool by_name : {false, true}) {
     DeviceRig rig(by_name ? san::Options{.reservations = san::Reservations::by_name}
                           : san::Options{});
-    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+    auto make_path = [&](uint32_t identity, uint32_t) -> Result<std::unique_ptr<Path>> {
       return std::make_unique<san::InProcessPath>(rig.world, rig.array,
                                                   san::Nexus{"iqn:one-name", 1 + identity});
     };
@@ -256,7 +309,7 @@ TEST(Qualify, ADiskTooFastToCatchAWriteShowsNothing) {
   expect_guarded("draining_needs_a_catch", [] {
     VirtualTime world(1);
     san::Array array(world, {.fabric_delay = {50us, 50us}, .lio_preemption = true});
-    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+    auto make_path = [&](uint32_t identity, uint32_t) -> Result<std::unique_ptr<Path>> {
       return std::make_unique<san::InProcessPath>(world, array,
                                                   san::Nexus{std::to_string(identity)});
     };
@@ -330,7 +383,7 @@ TEST(Qualify, LeavesAloneAVolumeThatIsMadeWhileItIsStalled) {
       stalled = command.id;
       return san::Treatment{san::Effect::hold_in_fabric};
     });
-    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+    auto make_path = [&](uint32_t identity, uint32_t) -> Result<std::unique_ptr<Path>> {
       return std::make_unique<LyingPath>(
           rig, san::Nexus{fmt::format("iqn:qualify:{}", identity), 1}, Lie());
     };
@@ -419,7 +472,7 @@ TEST(Qualify, PutsTheDataBackAfterAnOutage) {
       if (++calls == moment) back_at = rig.world.now() + 10min;
       return rig.world.now() < back_at;
     };
-    auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+    auto make_path = [&](uint32_t identity, uint32_t) -> Result<std::unique_ptr<Path>> {
       return std::make_unique<Unplugged>(rig, san::Nexus{fmt::format("iqn:q:{}", identity), 1},
                                          is_away);
     };
@@ -433,7 +486,7 @@ TEST(Qualify, PutsTheDataBackAfterAnOutage) {
 }
 
 Task<Status> qualify_as(DeviceRig& rig, std::string name, Options options) {
-  auto make_path = [&](uint32_t identity) -> Result<std::unique_ptr<Path>> {
+  auto make_path = [&](uint32_t identity, uint32_t) -> Result<std::unique_ptr<Path>> {
     return std::make_unique<LyingPath>(rig, san::Nexus{fmt::format("iqn:{}:{}", name, identity), 1},
                                        Lie());
   };

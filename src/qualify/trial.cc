@@ -88,8 +88,17 @@ Task<Result<bool>> Initiator::is_reserved() {
   co_return scsi::parse_is_reserved(command.received(reply));
 }
 
+// Identities take the paths in turn, so that a preemption has to cross the array's controllers.
+Result<std::unique_ptr<Path>> Trial::make_active_path(uint32_t identity) {
+  return make_path(identity, active_places[identity % active_places.size()]);
+}
+
 Task<Result<Initiator*>> Trial::log_in(uint32_t identity) {
-  CO_ASSIGN(auto path, make_path(identity));
+  return log_in(identity, active_places[identity % active_places.size()]);
+}
+
+Task<Result<Initiator*>> Trial::log_in(uint32_t identity, uint32_t place) {
+  CO_ASSIGN(auto path, make_path(identity, place));
   Initiator* initiator =
       initiators.emplace_back(std::make_unique<Initiator>(runtime, std::move(path))).get();
   CO_TRY(co_await initiator->connect());

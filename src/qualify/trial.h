@@ -49,12 +49,19 @@ class Initiator {
 struct Trial {
   // Logged in under that identity. It lives as long as the Trial.
   Task<Result<Initiator*>> log_in(uint32_t identity);
+  Task<Result<Initiator*>> log_in(uint32_t identity, uint32_t place);
+  Result<std::unique_ptr<Path>> make_active_path(uint32_t identity);
+  uint32_t paths() const { return std::max(options.urls, options.kernel_paths); }
+  // With kernel paths there is one identity for each of those that are active.
+  bool has_one_identity() const { return options.kernel_paths > 0 && active_places.size() == 1; }
   void disconnect_all();
 
   Runtime& runtime;
   PathMaker make_path;
   Options options;
-  LunIdentity lun;
+  std::vector<uint32_t> active_places{0};  // of the paths whose ports take reads and writes
+  std::vector<std::string> idle_paths;     // the others, in words
+  LunIdentity lun;                         // empty until the survey has identified it
   LunTraits traits;
   Extent window;
   Bytes first_sector, format_mark;           // as the survey found them
@@ -75,8 +82,10 @@ using Observation = Result<std::string>;
 
 // data_checks.cc: before there is a reservation.
 Task<Observation> race(Trial& trial, std::vector<Initiator*> racers);
+Task<Observation> race_after_refusals(Trial& trial, std::vector<Initiator*> racers);
 Task<Observation> check_error_handling(Trial& trial);
 Task<Observation> check_compare_and_write(Trial& trial);
+Task<Observation> check_race_after_a_notice(Trial& trial);
 Task<Observation> check_zeroing(Trial& trial);
 
 // fencing_checks.cc: the first leaves the judge holding the reservation that the others need.
@@ -87,5 +96,6 @@ Task<Observation> check_reset(Trial& trial);
 Task<Observation> check_rejoin(Trial& trial);
 Task<Observation> check_race_after_fencing(Trial& trial);
 Task<Observation> check_registrations(Trial& trial);
+Task<Observation> check_deadlock(Trial& trial);
 
 }  // namespace atsfs::qualify

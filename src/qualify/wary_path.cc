@@ -1,5 +1,6 @@
 #include "qualify/wary_path.h"
 
+#include "base/hooks.h"
 #include "device/scsi/codes.h"
 #include "layout/marks.h"
 #include "layout/superblock.h"
@@ -16,8 +17,10 @@ class WaryPath final : public Path {
 
   std::string name() const override { return path_->name(); }
   uint64_t max_transfer_bytes() const override { return path_->max_transfer_bytes(); }
-  Task<Status> connect() override { return path_->connect(); }
-  Task<Status> connect_within(Duration limit) override { return path_->connect_within(limit); }
+  Task<Status> connect() override { return check_lun_after(path_->connect()); }
+  Task<Status> connect_within(Duration limit) override {
+    return check_lun_after(path_->connect_within(limit));
+  }
   void disconnect() override { path_->disconnect(); }
   void retire() override { path_->retire(); }
   bool is_connected() const override { return path_->is_connected(); }
@@ -48,6 +51,17 @@ class WaryPath final : public Path {
   }
 
  private:
+  Task<Status> check_lun_after(Task<Status> login) {
+    CO_TRY(co_await std::move(login));
+    if (trial_.lun.description.empty() || !guard("trials_session_is_shown_its_lun")) co_return ok();
+    const Result<LunIdentity> lun = co_await read_identity(trial_.runtime, *path_);
+    if (lun && lun->is_same_lun(trial_.lun)) co_return ok();
+    path_->disconnect();
+    CO_TRY(lun);
+    co_return fail(Code::invalid, "it leads to {}, and not to {}; give only paths to one LUN",
+                   lun->description, trial_.lun.description);
+  }
+
   // The tag's own compare-and-write is how it is taken back from a volume.
   bool must_look_before(const Command& command) const {
     return scsi::changes_state(command) && !scsi::is_reservation_out(command) &&

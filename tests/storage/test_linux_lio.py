@@ -36,6 +36,7 @@ def test_the_simulated_array_answers_as_lio_does(tmp_path):
 def test_lio_qualifies_with_its_user_backstore(tmp_path):
     with Lio(tmp_path) as lio:
         assert qualify(lio.url, "--registrations", 64) == (0, {})
+        assert qualify(lio.url, "--fencing", "timed") == (0, {})
 
 
 def test_lios_iblock_backstore_fails_on_nothing_but_its_race(tmp_path):
@@ -44,6 +45,12 @@ def test_lios_iblock_backstore_fails_on_nothing_but_its_race(tmp_path):
         lio.limit_writes(8_000_000)  # at this rate PREEMPT AND ABORT alone lets writes land
         code, failures = qualify(lio.url, "--registrations", 4)
     assert (code, set(failures)) in [(1, {"race after fencing"}), (0, set())], failures
+
+
+def test_timed_fencing_is_no_way_round_that_race(tmp_path):
+    with Lio(tmp_path, "iblock", size=16 * MIB) as lio:
+        code, failures = qualify(lio.url, "--fencing", "timed")
+    assert (code, set(failures)) == (1, {"race after a notice"})
 
 
 def test_large_sectors_are_refused(tmp_path):

@@ -149,7 +149,9 @@ def test_a_volume_in_use_is_not_disturbed(make_lab):
     before = lab.san.counters()["qualify"]
     assert qualify(lab.url, "--force") == (3, {})
     after = lab.san.counters()["qualify"]
-    assert {kind for kind in after if after[kind] != before.get(kind)} == {"reserve_in", "other"}
+    assert {kind for kind in after if after[kind] != before.get(kind)} == {"reserve_in", "other", "read"}
+    reads = {figure: after["read"][figure] - before["read"][figure] for figure in ("commands", "failed")}
+    assert reads == {"commands": 1, "failed": 1}  # of sector 0, to see whether its fencing is timed
 
 
 @pytest.mark.parametrize("vendor, product, warns", [

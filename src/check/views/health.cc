@@ -109,6 +109,10 @@ void warn_of_volume(const VolumeStatus& status, const Reader& reader, Warnings& 
                                format_duration(superblock.max_io_delay)),
                    "move to a LUN with persistent reservations"});
   }
+  if (superblock.timed_fencing && reader.device().info().has_lios_own_backstore) {
+    out.push_back({Health::critical, "unfit_lun", std::string(for_one_host),
+                   fmt::format("keep one host mounted at most, and {}", leave_lios_backstore)});
+  }
 }
 
 Task<Status> warn_of_ruined_journals(const Reader& reader, Warnings& out) {

@@ -10,7 +10,7 @@ namespace {
 struct Options {
   std::string url;
   std::string fencing = "reservations";
-  bool skip_qualify = false;
+  bool skip_qualify = false, provoke = false;
   FormatOptions format;
 };
 
@@ -34,8 +34,10 @@ Result<int> run(Options options) {
     return fail(Code::invalid, "--fencing timed and --max-io-delay go together");
   }
   TRY(options.format.deadlines().check());
+  // The new volume needs reservation commands, whatever the old one did.
+  if (!options.format.timed_fencing) login_options().is_timed_volume = nullptr;
   TRY(options.skip_qualify ? require_one_lun(options.url)
-                           : qualify_for_format(options.url, options.format));
+                           : qualify_for_format(options.url, options.format, options.provoke));
   return with_device(options.url, std::bind_front(format_device, std::cref(options.format)));
 }
 
@@ -57,6 +59,7 @@ Action define(CLI::App& app) {
   // cannot run, and another LUN of the array has passed. See journal/shown-to-drain.md.
   app.add_flag("--skip-qualify", options->skip_qualify,
                "Do not test the LUN first. On one that is not fit, data can be corrupted");
+  add_provoke_flag(app, options->provoke);
   add_duration_option(app, "--grace", format.grace,
                       "How long a host may be silent before a peer that needs something of it "
                       "takes it over (15s, or the stale window if that is shorter)");

@@ -33,9 +33,8 @@ struct Options {
   qualify::Options checks;
 };
 
-// Identities take the URLs in turn, so that a preemption has to cross the array's controllers.
 Result<std::unique_ptr<Path>> make_path(EventLoop& loop, OpenOptions options, uint64_t run_id,
-                                        bool names_its_port, uint32_t identity) {
+                                        bool names_its_port, uint32_t identity, uint32_t place) {
   options.role = KeyKind::host;
   options.host_name = "qualify";
   options.machine_id = run_id + identity;
@@ -47,7 +46,7 @@ Result<std::unique_ptr<Path>> make_path(EventLoop& loop, OpenOptions options, ui
   }
   ASSIGN(auto paths, make_paths(loop, options, names_its_port));
   if (paths.empty()) return fail(Code::invalid, "the URL is empty");
-  return std::move(paths[identity % paths.size()]);
+  return std::move(paths[place % paths.size()]);
 }
 
 // The identities are the machine's paths to the LUN, and there are no others.
@@ -65,9 +64,8 @@ Result<qualify::PathMaker> kernel_path_maker(EventLoop& loop, const std::string&
   std::swap(disks[1 % disks.size()], disks.back());
   std::swap(locks[1 % locks.size()], locks.back());
   options.kernel_paths = uint32_t(disks.size());
-  return [&loop, disks, locks, patience](uint32_t identity) {
-    size_t index = identity % disks.size();
-    return std::make_unique<KernelPath>(loop, disks[index], locks[index], patience);
+  return [&loop, disks, locks, patience](uint32_t, uint32_t place) {
+    return std::make_unique<KernelPath>(loop, disks.at(place), locks.at(place), patience);
   };
 }
 
@@ -114,9 +112,14 @@ std::string conclusion(const Report& report) {
     case Verdict::passed:
       return "This LUN is fit for atsfs.";
     case Verdict::failed:
-      return "This LUN is not fit for atsfs: it could lose or corrupt data.";
+      return "This LUN is not fit for atsfs: it could lose or corrupt data. Do what the failed "
+             "checks say, or send the file of --report to the array's vendor.";
     case Verdict::not_tested:
-      if (report.occupancy == Occupancy::free) return std::string(fencing_untested);
+      if (report.occupancy == Occupancy::free) {
+        return std::string(report.fencing_was_out_of_reach
+                               ? fencing_untested
+                               : "This LUN is not shown to be fit for atsfs.");
+      }
       return fmt::format("Nothing was tested: {}.", reason_not_to_test(report.occupancy));
   }
 }
@@ -231,6 +234,7 @@ Action define(CLI::App& app) {
   app.add_option("--registrations", options->checks.registrations,
                  "How many keys to try to fit: hosts times paths, and some to spare (256)")
       ->check(CLI::Range(4, 8000));
+  add_provoke_flag(app, options->checks.provoke)->excludes(fencing);
   app.add_flag("--json", options->json, "Print JSON");
   app.add_option(
          "--report", options->report_file,
@@ -244,6 +248,14 @@ const Command command("qualify", "Test whether a LUN can keep data safe", define
 
 }  // namespace
 
+// It shows within seconds whether a target has SCST's deadlock. It is off because one that has it
+// hangs for all its users. Give it where the target can be restarted. See
+// journal/bugs/scst-deadlock.md.
+CLI::Option* add_provoke_flag(CLI::App& app, bool& provoke) {
+  return app.add_flag("--provoke", provoke,
+                      "Try for SCST's deadlock. A target that has it hangs until it is restarted");
+}
+
 Status require_one_lun(const std::string& url) {
   if (uses_kernel_paths(url) || count_paths(url) == 1) return ok();
   EventLoop loop;
@@ -253,10 +265,20 @@ Status require_one_lun(const std::string& url) {
   return loop.run(qualify::require_one_lun(loop, maker, {.urls = uint32_t(count_paths(url))}));
 }
 
-Status qualify_for_format(const std::string& url, FormatOptions& format) {
+Status qualify_for_format(const std::string& url, FormatOptions& format, bool provoke) {
   ASSIGN(Report report, run_checks(url, {.essentials_only = true,
                                          .reservations = !format.timed_fencing,
-                                         .force = format.force}));
+                                         .force = format.force,
+                                         .provoke = provoke}));
+  if (report.may_deadlock && report.verdict() != Verdict::failed &&
+      (report.occupancy == Occupancy::free || report.occupancy == Occupancy::holds_volume)) {
+    return fail(Code::unsupported, "{} is not shown to be fit for atsfs{}. {}", report.description,
+                report.occupancy == Occupancy::holds_volume
+                    ? ", and cannot be tested while it holds a volume; qualify an empty LUN of the "
+                      "same array, and give --skip-qualify"
+                    : "",
+                report.warnings().at(0));
+  }
   format.could_not_be_tested = report.occupancy == Occupancy::holds_volume;
   if (format.could_not_be_tested) return ok();  // formatting judges that, and the volume's use
   if (const char* reason = reason_not_to_test(report.occupancy)) {

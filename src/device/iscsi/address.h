@@ -15,6 +15,9 @@ class NameLock;
 // What a session does if the target will not use both a header and a data digest.
 enum class WithoutDigests { go_on, warn, refuse };
 
+// Of a LUN's first sector. If so, its sessions send no reservation command: see iscsi_path.h.
+using IsTimedVolume = bool (*)(std::span<const uint8_t> sector);
+
 struct IscsiLogin {
   std::string portal;  // numeric, so that a login needs no name server
   std::string target;
@@ -31,7 +34,9 @@ struct IscsiLogin {
   WithoutDigests without_digests = WithoutDigests::go_on;
   std::string chap_user, chap_secret;
   std::string target_user, target_secret;  // what the target must prove in turn, if anything
-  std::string interface;                   // the network device to send through, if not any
+  std::string wwid;                        // that the kernel has for the LUN, if any
+  IsTimedVolume is_timed_volume = nullptr;
+  std::string interface;  // the network device to send through, if not any
 };
 
 // Fills in the portal, target, LUN and CHAP user. It may wait for a name server.

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "device/scsi/codes.h"
 #include "device/scsi/ending.h"
+#include "device/scsi/in_words.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs::iscsi {
@@ -74,6 +75,16 @@ void FullFeaturePhase::ping() {
   outbox_.push(header);
 }
 
+std::string FullFeaturePhase::oldest_command() {
+  const std::scoped_lock lock(mutex_);
+  const Call* oldest = nullptr;
+  for (const Call* call : sent_) {
+    if (call && call->command && (!oldest || is_before(call->number, oldest->number)))
+      oldest = call;
+  }
+  return oldest ? scsi::in_words(*oldest->command) : "";
+}
+
 bool FullFeaturePhase::has_room(bool is_urgent) const {
   const size_t in_flight = sent_.size() - free_places_.size();
   const bool takes_any = is_urgent || in_flight == 0 || !guard("session_keeps_room_for_heartbeats");
@@ -111,7 +122,7 @@ void FullFeaturePhase::send_command(Call& call) {
 
   Header header = request(Opcode::command,
                           (unsolicited == 0 ? final_flag : 0) | direction | simple_task, call.tag);
-  ++next_command_number_;
+  call.number = next_command_number_++;
   header.set(Field::expected_length, call.length);
   std::ranges::copy(call.command->cdb, &header.bytes[32]);
   call.last_pdu = outbox_.push(header, call.command->data_out, 0, immediate);
@@ -203,7 +214,7 @@ Status FullFeaturePhase::receive(const Pdu& pdu) {
       if (header.bytes[36] == vendors_notice) return ok();
       return fail(Code::io, "the target sent asynchronous event {}", header.bytes[36]);
     case Opcode::rejection:
-      return fail(Code::io, "the target rejected a request, for reason {}", header.bytes[2]);
+      return on_rejection(pdu);
     default:
       return broken("sent a PDU that we did not ask for");
   }
@@ -268,6 +279,20 @@ Status FullFeaturePhase::on_reset_response(const Header& header) {
   const auto is_command = [](const Call* other) { return other && other->command; };
   if (std::ranges::none_of(sent_, is_command)) return ok();
   return fail(Code::io, "this host has reset the LUN");
+}
+
+// It leaves a gap in the commands' numbers, so the session cannot go on. But the command at fault
+// is told apart from those that are merely lost with it.
+Status FullFeaturePhase::on_rejection(const Pdu& pdu) {
+  Header rejected;
+  std::ranges::copy(pdu.data.first(std::min(pdu.data.size(), header_bytes)), rejected.bytes.data());
+  const Result<Call*> call = call_for(rejected);
+  const bool is_a_commands =
+      (rejected.opcode() == Opcode::command || rejected.opcode() == Opcode::data_out) && call &&
+      (*call)->command && guard("rejected_command_has_failed");
+  if (is_a_commands) (*call)->reply = {Outcome::lost, {scsi::illegal_request, scsi::invalid_field}};
+  return fail(Code::io, "the target rejected {}, for reason {}",
+              is_a_commands ? scsi::in_words(*(*call)->command) : "a request", pdu.header.bytes[2]);
 }
 
 Status FullFeaturePhase::on_ping(const Header& header) {

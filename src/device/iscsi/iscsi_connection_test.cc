@@ -193,5 +193,21 @@ TEST(SharedConnection, SlowWritesLeaveRoomForAHeartbeatAndItsRead) {
   }
 }
 
+TEST(IscsiPath, RefusesALunThatTheKernelKnowsByAnotherName) {
+  const auto is_refused = [](std::string wwid) {
+    EventLoop core;
+    Target target(core);
+    IscsiLogin onlooker = target.login();
+    onlooker.wwid = std::move(wwid);
+    IscsiLogin further = onlooker;
+    further.portal = "127.0.0.1:0";  // the look is all that this target serves
+    IscsiPath path(core, {further, onlooker}, {});
+    return failed_with(core.run(path.connect()), Code::invalid);
+  };
+  EXPECT_FALSE(is_refused("naa.602a75f0000000000000000000000001"));
+  expect_guarded("maps_wwid_is_compared",
+                 [&] { return is_refused("naa.602a75f0000000000000000000000002"); });
+}
+
 }  // namespace
 }  // namespace atsfs

@@ -4,6 +4,12 @@
 // A name of its own is safe on every array, so it is tried first. The first login settles on the
 // host's name instead only where the array admits that, and not even the name of its commands.
 //
+// An array may show a name that it does not know a default LUN under the same number. So a name
+// counts as admitted only if it is shown the LUN that the host's own name is shown at that portal.
+//
+// SCST can deadlock on any reservation command. A volume with timed fencing needs none, so there
+// they are rejected before they leave, as by an array that has no reservations.
+//
 // An address may lead to another portal group than in the host's last life, and only a login shows
 // that. So the first is made anew if its name belongs to another group, before it carries a key.
 #pragma once
@@ -16,7 +22,7 @@
 
 #include "base/event_loop.h"
 #include "device/iscsi/address.h"
-#include "device/scsi/path.h"
+#include "device/scsi/lun_traits.h"
 
 namespace atsfs {
 namespace iscsi {
@@ -31,6 +37,9 @@ class IscsiPath final : public Path {
 
   struct Names {
     IscsiLogin preferred;
+    // The host's name with an ISID that is nobody's, if `preferred` is derived from that name. It
+    // sends only INQUIRY.
+    std::optional<IscsiLogin> onlooker;
     std::optional<Fallback> fallback;
   };
   // Those to use at that portal group, unless the first will do.
@@ -56,6 +65,7 @@ class IscsiPath final : public Path {
   Task<Reply> execute(const Command& command) override;
   Task<Reply> reset_unit() override;
   bool ping() override;
+  std::string oldest_command() const override;
   std::shared_ptr<SharedSession> share_with(Runtime& worker) override;  // an EventLoop
 
  private:
@@ -63,7 +73,9 @@ class IscsiPath final : public Path {
   Task<Status> log_in_at_its_group(Duration limit);
   Task<Status> log_in(Duration limit);
   Task<Status> choose_name();
+  Task<Result<LunIdentity>> look_as(const IscsiLogin& login, uint64_t disconnections);
   Task<Status> try_name(const IscsiLogin& login, uint64_t disconnections);
+  Task<Reply> execute_unless_timed(const Command& command);
   void hang_up();
   Status check_portal_group(const std::string& group);
 
@@ -72,6 +84,8 @@ class IscsiPath final : public Path {
   Rename rename_;           // until it has answered
   const IscsiLogin* login_ = nullptr;
   bool has_chosen_name_ = false;
+  std::optional<LunIdentity> hosts_lun_;  // as the onlooker has seen it
+  std::optional<bool> is_timed_;
   uint64_t disconnections_ = 0;
   std::shared_ptr<iscsi::Connection> connection_;
   std::optional<std::string> portal_group_;  // of the first login

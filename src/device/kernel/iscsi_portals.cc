@@ -36,7 +36,8 @@ std::optional<IscsiLogin> login_of(const KernelDisk& disk, const fs::path& root)
       .chap_user = setting(session / "username"),
       .chap_secret = setting(session / "password"),
       .target_user = setting(session / "username_in"),
-      .target_secret = setting(session / "password_in")};
+      .target_secret = setting(session / "password_in"),
+      .wwid = disk.wwid};
   if (address.empty() || login.target.empty() || login.initiator.empty()) return std::nullopt;
   const std::string adapter = "host" + disk.address.substr(0, disk.address.find(':'));
   const std::string interface = setting(root / "sys/class/iscsi_host" / adapter / "netdev");

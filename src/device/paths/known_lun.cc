@@ -11,6 +11,7 @@ Status KnownLun::check_identity(const LunIdentity& identity) {
     info_.designators = identity.designators;
     info_.model = identity.model;
     info_.fingerprint = identity.fingerprint();
+    info_.has_lios_own_backstore = identity.has_lios_own_backstore();
   }
   const bool is_another_lun = !identity.is_same_lun(*identity_) && guard("paths_lead_to_one_lun");
   if (is_another_lun) {
@@ -34,6 +35,7 @@ void KnownLun::adopt(LunTraits traits) {
   if (traits.sectors == 0) traits.sectors = traits_.sectors;
   // A cache that has been seen once may still hold what a failed write has left.
   if (!traits.write_cache || traits_.write_cache == true) traits.write_cache = traits_.write_cache;
+  traits.max_transfer_sectors = std::min(traits.max_transfer_sectors, lasting_limit_sectors_);
   if (guard("commands_are_cut_between_pages")) traits.round_limits_to_pages();
   traits_ = traits;
 
@@ -43,6 +45,12 @@ void KnownLun::adopt(LunTraits traits) {
   info_.takes_unmap = traits_.takes_unmap();
   info_.is_thin = traits_.is_thin;
   info_.description = identity_->description;
+}
+
+bool KnownLun::lower_for_good(uint64_t rejected_sectors) {
+  if (!traits_.lower_after_transfer(rejected_sectors)) return false;
+  lasting_limit_sectors_ = traits_.max_transfer_sectors;
+  return true;
 }
 
 bool KnownLun::lower_after_zeroing(Zeroing rejected, uint64_t sectors) {

@@ -20,6 +20,9 @@ class KnownLun {
   void set_size(uint64_t sectors) { info_.sectors = traits_.sectors = sectors; }
   // See LunTraits. What they give up is tried again after the next login.
   bool lower_after_transfer(uint64_t sectors) { return traits_.lower_after_transfer(sectors); }
+  // For a rejection that ends its session, and so must outlast the next login.
+  bool lower_for_good(uint64_t rejected_sectors);
+  uint64_t lasting_limit_bytes() const { return lasting_limit_sectors_ * sector_bytes; }
   bool lower_after_zeroing(Zeroing rejected, uint64_t sectors);
   void do_without_fua() { traits_.force_unit_access = false; }
   void trust_preemption_on(uint64_t fingerprint);
@@ -32,6 +35,7 @@ class KnownLun {
   LunTraits traits_;
   DeviceInfo info_;
   uint64_t drains_on_ = 0;
+  uint64_t lasting_limit_sectors_ = UINT32_MAX;
 };
 
 }  // namespace atsfs

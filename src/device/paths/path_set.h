@@ -13,6 +13,7 @@
 #include "device/paths/link_keeper.h"
 #include "device/paths/reset_board.h"
 #include "device/paths/stall_watch.h"
+#include "device/paths/trouble_log.h"
 #include "device/paths/worker_channel.h"
 #include "device/scsi/scsi.h"
 
@@ -73,6 +74,8 @@ class PathSet {
   bool may_carry_changes(const Link& link) const;
   Task<> settle(Link& link, const Command& command, Reply reply, LoginNumber session);
   Standing needed_for(const Command& command, Lane lane) const;
+  Link* choose_beside(PathBits ports, const Command& command, Lane lane);
+  void avoid_ports(PathBits ports, const Link& sound);
   bool must_hold(const Command& command, Lane lane) const;
   Duration head_start_of_login(const Link& link, LoginNumber lost, uint64_t attempts_before) const;
   bool may_preempt(const Link& link) const;
@@ -83,7 +86,8 @@ class PathSet {
   Task<bool> preempt_own_path(Link& link, LoginNumber session, Link& helper);
 
   Runtime& runtime_;
-  const KnownLun& lun_;
+  KnownLun& lun_;
+  TroubleLog trouble_log_{runtime_};
   const std::vector<Runtime*> workers_;
   const std::vector<std::unique_ptr<Path>> commands_paths_;
   const std::unique_ptr<PathSource> source_;

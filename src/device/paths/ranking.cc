@@ -20,7 +20,7 @@ Duration allowance(const Probe& probe, Duration best_lag) {
 }  // namespace
 
 std::string_view name_of(Trouble trouble) {
-  constexpr std::string_view names[] = {"", "slow", "silent", "flapping"};
+  constexpr std::string_view names[] = {"", "slow", "silent", "flapping", "failing"};
   return names[size_t(trouble)];
 }
 

@@ -15,7 +15,7 @@
 
 namespace atsfs {
 
-enum class Trouble : uint8_t { none, slow, silent, flapping };
+enum class Trouble : uint8_t { none, slow, silent, flapping, failing };
 std::string_view name_of(Trouble trouble);
 
 // What came of the probe that all sessions were sent together, one tick ago.
@@ -35,7 +35,8 @@ class Conduct {
   void note_tick();
   // `best_lag` is that of the quickest session.
   void note_probe(const Probe& probe, Duration best_lag);
-  void note_loss();  // of the session, while another was kept
+  void note_loss();                                        // of the session, while another was kept
+  void note_failure() { note_trouble(Trouble::failing); }  // of what another path then did
 
   Trouble trouble() const { return trouble_; }
 

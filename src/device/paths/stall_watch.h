@@ -58,6 +58,7 @@ class StallWatch {
   void report_trouble(Link& link);
   uint64_t bytes_on_path_of(const Link& link);
   bool does_any_answer();
+  void report_a_hang(const Link& link, uint64_t age) const;
   void inspect(Link& link);
   Task<> probe(Link& link);
 

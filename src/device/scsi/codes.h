@@ -37,6 +37,7 @@ enum SenseCode : uint16_t {
   write_error = 0x0C00,
   invalid_operation = 0x2000,
   sector_out_of_range = 0x2100,
+  invalid_field = 0x2400,
   no_such_unit = 0x2500,
   space_allocation_failed = 0x2707,
   power_on_or_reset = 0x2900,
@@ -49,7 +50,6 @@ enum SenseCode : uint16_t {
   capacity_changed = 0x2A09,
   commands_cleared = 0x2F00,  // by another initiator
   space_running_low = 0x3807,
-  list_of_units_changed = 0x3F0E,
   internal_failure = 0x4400,
   data_phase_error = 0x4B00,
   no_room_for_registration = 0x5504,

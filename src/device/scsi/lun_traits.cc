@@ -49,16 +49,26 @@ std::string text_at(std::span<const uint8_t> data, size_t offset, size_t length)
 }
 
 // The page also names the port that was asked, and each port may list the names in its own order.
-Bytes unit_designators(std::span<const uint8_t> page) {
+void note_designators(LunIdentity& lun, std::span<const uint8_t> page) {
+  constexpr uint8_t naa = 3;
   std::set<Bytes> names;
   for (size_t at = 4; at + 4 <= page.size(); at += 4 + page[at + 3]) {
-    bool names_unit = (page[at + 1] & 0x30) == 0;
+    const bool names_unit = (page[at + 1] & 0x30) == 0;
+    if (!names_unit) continue;
     auto name = page.subspan(at + 4, std::min<size_t>(page[at + 3], page.size() - at - 4));
-    if (names_unit) names.emplace(name.begin(), name.end());
+    names.emplace(name.begin(), name.end());
+    if ((page[at + 1] & 0x0F) == naa && name.size() >= 8)
+      lun.naa_names.emplace(name.begin(), name.end());
   }
-  Bytes designators;
-  for (const Bytes& name : names) designators.insert(designators.end(), name.begin(), name.end());
-  return designators;
+  for (const Bytes& name : names)
+    lun.designators.insert(lun.designators.end(), name.begin(), name.end());
+}
+
+// Dell's Unity and VNX call their placeholder a disk.
+bool is_no_unit(std::span<const uint8_t> standard) {
+  constexpr uint8_t no_device = 0x1F;
+  return (get_number(standard, 0, 1) & no_device) == no_device ||
+         (text_at(standard, 8, 8) == "DGC" && text_at(standard, 16, 16) == "LUNZ");
 }
 
 void lower_to(uint64_t& ours, uint64_t theirs) {
@@ -147,17 +157,46 @@ Task<Result<LunIdentity>> read_identity(Runtime& runtime, Path& path) {
   if (!standard.empty() && standard[0] == disk_out_of_reach) {
     co_return fail(Code::not_ready, "this port of the array cannot reach the LUN at present");
   }
+  if (is_no_unit(standard)) {
+    co_return fail(Code::not_found,
+                   "this port shows no such LUN; check its number in the URL, and that the array "
+                   "maps it to this host");
+  }
   if (standard.empty() || standard[0] != 0) {
     co_return fail(Code::unsupported, "that LUN is not a disk; check its number in the URL");
   }
   CO_ASSIGN(Bytes serial, co_await read_optional(runtime, path, scsi::inquiry_page(serial_page)));
   CO_ASSIGN(Bytes designators, co_await read_whole_page(runtime, path, designators_page));
-  co_return LunIdentity{fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
-                                    text_at(serial, 4, get_number(serial, 2, 2))),
-                        unit_designators(designators),
-                        fmt::format("{} {} {}", text_at(standard, 8, 8), text_at(standard, 16, 16),
-                                    text_at(standard, 32, 4)),
-                        scsi::parse_port_group(standard, designators)};
+  const std::string product = text_at(standard, 8, 8) + ' ' + text_at(standard, 16, 16);
+  LunIdentity lun{.description = product + ' ' + text_at(serial, 4, get_number(serial, 2, 2)),
+                  .model = product + ' ' + text_at(standard, 32, 4),
+                  .port_group = scsi::parse_port_group(standard, designators)};
+  note_designators(lun, designators);
+  co_return lun;
+}
+
+// New firmware may list further names, or fewer. An NAA name is unique by itself.
+bool LunIdentity::is_same_lun(const LunIdentity& other) const {
+  const bool shares_a_name =
+      std::ranges::find_first_of(naa_names, other.naa_names) != naa_names.end();
+  return description == other.description && (shares_a_name || designators == other.designators);
+}
+
+// It is the kind of one designator, a dot, and that designator in hexadecimal or as it is.
+bool LunIdentity::has_wwid(std::string_view wwid) const {
+  wwid = wwid.substr(0, wwid.find('\0'));
+  wwid = wwid.substr(0, wwid.find_last_not_of(' ') + 1);
+  wwid = wwid.substr(wwid.find('.') + 1);
+  return fmt::format("{:02x}", fmt::join(designators, "")).contains(wwid) ||
+         std::string(designators.begin(), designators.end()).contains(wwid);
+}
+
+// Its vendor and product can be changed, but not the company in its NAA name. tcmu-runner answers
+// for the user backstore, and always under one name.
+bool LunIdentity::has_lios_own_backstore() const {
+  const bool has_lios_name = std::ranges::any_of(
+      naa_names, [](const Bytes& name) { return get_number(name, 0, 4) >> 4 == 0x6'001405; });
+  return (is_linux_lio() || has_lios_name) && !model.contains("TCMU device");
 }
 
 uint64_t LunIdentity::fingerprint() const {

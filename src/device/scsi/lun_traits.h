@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/runtime.h"
@@ -18,11 +19,16 @@ struct LunIdentity {
   Bytes designators;        // the same on every path to one LUN
   std::string model;        // vendor, product and firmware revision, in which paths may differ
   std::optional<PortGroup> port_group;  // of the path that was asked
+  std::set<Bytes> naa_names;            // among the designators
 
-  bool is_same_lun(const LunIdentity& other) const {
-    return description == other.description && designators == other.designators;
-  }
+  bool is_same_lun(const LunIdentity& other) const;
+  bool has_wwid(std::string_view wwid) const;  // as Linux writes it
   bool is_linux_lio() const { return model.starts_with("LIO-ORG"); }
+  bool has_lios_own_backstore() const;  // see DeviceInfo
+  // TrueNAS has also shipped FreeBSD's target and LIO, so its name leaves a doubt.
+  bool may_be_scst() const {
+    return model.starts_with("SCST_") || model.starts_with("TrueNAS iSCSI Disk");
+  }
   uint64_t fingerprint() const;  // see DeviceInfo
 };
 

@@ -106,6 +106,10 @@ class Path {
   // arrived since the last call. The kernel pings its sessions itself.
   virtual bool ping() { return true; }
 
+  // The outstanding command that was sent first, in words. Empty if there is none, or it cannot
+  // tell.
+  virtual std::string oldest_command() const { return ""; }
+
   // The present session, for that worker too. Null if there is none, or it cannot be shared.
   virtual std::shared_ptr<SharedSession> share_with(Runtime& /*worker*/) { return nullptr; }
 

@@ -71,5 +71,23 @@ bool is_port_notice(const Reply& reply) {
                                       reply.sense.code == access_state_change_failed);
 }
 
+// Neither command will do alone: SCST is ready on standby, and not every array has port groups.
+Task<std::optional<PortState>> read_port_state(const Send& send, std::optional<PortGroup> group) {
+  const auto is_no_answer = [](const Reply& reply) {
+    return remedy_for(reply) == Remedy::retry || remedy_for(reply) == Remedy::reconnect;
+  };
+  const Reply readiness = co_await send(test_unit_ready());
+  if (is_no_answer(readiness)) co_return std::nullopt;
+  if (const auto refusing = refusing_state(readiness)) co_return refusing;
+  if (!group) co_return PortState::optimised;
+
+  const auto command = report_port_groups();
+  const Reply reply = co_await send(command);
+  if (is_no_answer(reply)) co_return std::nullopt;
+  if (reply.outcome != Outcome::good)
+    co_return refusing_state(reply).value_or(PortState::optimised);
+  co_return parse_port_state(command.received(reply), *group).value_or(PortState::optimised);
+}
+
 }  // namespace scsi
 }  // namespace atsfs

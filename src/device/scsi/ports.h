@@ -2,6 +2,7 @@
 // ask it to change a port: one host with a broken cable would take the LUN from all the others.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -27,6 +28,10 @@ std::optional<PortState> parse_port_state(std::span<const uint8_t> groups, PortG
 // The state that a port gives as its reason for refusing a command, which then has not run.
 std::optional<PortState> refusing_state(const Reply& reply);
 bool is_port_notice(const Reply& reply);  // some port has changed its state
+
+using Send = std::function<Task<Reply>(const Command&)>;
+// Nothing if the array was busy, or had a notice to give.
+Task<std::optional<PortState>> read_port_state(const Send& send, std::optional<PortGroup> group);
 
 }  // namespace scsi
 }  // namespace atsfs

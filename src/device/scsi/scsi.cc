@@ -201,6 +201,14 @@ OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_
 
 bool is_reservation_out(const Command& command) { return command.cdb[0] == reservation_out_10; }
 
+bool is_about_reservations(const Command& command) {
+  return command.cdb[0] == reservation_in_10 || is_reservation_out(command);
+}
+
+bool is_transfer(const Command& command) {
+  return command.cdb[0] == read_16 || command.cdb[0] == write_16;
+}
+
 bool is_swap_of(const Command& command, Sector sector) {
   return command.cdb[0] == compare_and_write_16 && get_number(command.cdb, 2, 8) == sector.value;
 }

@@ -72,6 +72,8 @@ OwnedCommand reservation_out(ReservationAction action, uint64_t own_key, uint64_
                              Persistence persistence = Persistence::through_power_loss);
 
 bool is_reservation_out(const Command& command);
+bool is_about_reservations(const Command& command);      // PERSISTENT RESERVE IN or OUT
+bool is_transfer(const Command& command);                // READ or WRITE
 bool is_swap_of(const Command& command, Sector sector);  // COMPARE AND WRITE
 void set_own_key(const Command& reservation_out, uint64_t key);
 // Whether a stray copy of the command could do harm.
@@ -97,6 +99,7 @@ enum class Remedy {
 };
 Remedy remedy_for(const Reply& reply);
 
+bool may_be_the_ports_fault(const Reply& reply);  // so that another port may carry it out
 bool is_unit_attention(const Reply& reply);
 bool is_reset_notice(const Reply& reply);
 bool is_power_on_notice(const Reply& reply);

@@ -1,5 +1,6 @@
 #include "base/hooks.h"
 #include "device/scsi/codes.h"
+#include "device/scsi/in_words.h"
 #include "device/scsi/ports.h"
 #include "device/scsi/scsi.h"
 
@@ -17,8 +18,9 @@ bool has_sense(const Reply& reply, SenseKey key) {
 Remedy remedy_for(Sense sense) {
   switch (sense.key) {
     case unit_attention: {
+      // Not a change in the list of LUNs, after which ours may have another in its place.
       bool harmless = sense.code == access_state_changed || sense.code == capacity_changed ||
-                      sense.code == space_running_low || sense.code == list_of_units_changed;
+                      sense.code == space_running_low;
       return harmless ? Remedy::retry : Remedy::reconnect;
     }
     case not_ready:
@@ -38,8 +40,7 @@ Remedy remedy_for(Sense sense) {
 }
 
 Status sense_to_status(Sense sense, std::string_view action) {
-  std::string detail =
-      fmt::format("sense {:X}/{:02X}/{:02X}", sense.key, sense.code >> 8, sense.code & 0xFF);
+  const std::string detail = in_words(sense);
   if (sense.key == not_ready && remedy_for(sense) != Remedy::none) {
     return fail(Code::not_ready, "cannot {}: the LUN is not ready ({})", action, detail);
   }
@@ -119,6 +120,10 @@ Remedy remedy_for(const Reply& reply) {
   }
 }
 
+bool may_be_the_ports_fault(const Reply& reply) {
+  return remedy_for(reply) == Remedy::none &&
+         (has_sense(reply, not_ready) || has_sense(reply, hardware_error));
+}
 bool is_unit_attention(const Reply& reply) { return has_sense(reply, unit_attention); }
 bool is_allocating(const Reply& reply) {
   return has_sense(reply, not_ready) && reply.sense.code == space_allocation_in_progress;
