@@ -25,6 +25,7 @@ def test_status_warns_until_a_guest_that_an_error_has_paused_goes_on(cast, cause
     lab.wait_for_release("acme/web.raw")
     guest = cast.qemu(blockdev(image))
     assert guest.writes("A", 0)
+    guest.qmp("stop")  # or its firmware could read the disk later, which shows that it runs
     if cause == "quota":
         quota(lab, image.parent, "1M")
         offset = next(block * MiB for block in range(2, 200) if not guest.writes("B", block * MiB))
