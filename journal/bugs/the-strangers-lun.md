@@ -11,6 +11,9 @@ host's own. `format` formatted the default one. A placeholder in its place stopp
 The answer must have the map's WWID. `qualify` checks the LUN at each login, as a Device does. The notice that the list of LUNs has changed now ends
 a session, so that the next login checks again.
 
+A target may also drop the high byte of a LUN's number, as SPDK was read to do, and take LUN 300 for 44. So a number from 256 to 16,383 must be in
+REPORT LUNS as it is given. Only the refusal is tested, as the simulated array has no such LUN.
+
 **What was rejected.** To look once for each program saves a login for each session. But the answer would have to reach every place that makes a
 path, and portals may differ. To trust the further name when the look fails would be a guess.
 

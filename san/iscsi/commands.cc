@@ -60,7 +60,8 @@ void Connection::on_command(const Pdu& pdu) {
     return answer_command(tag, {.status = ScsiStatus::task_set_full});
   }
   command.request.tag = tag;
-  command.request.lun = header.lun() | (login_.negotiated().is_stranger && !config_.default_lun);
+  const uint64_t lun = config_.drops_high_byte_of_lun ? header.lun() << 8 : header.lun();
+  command.request.lun = lun | (login_.negotiated().is_stranger && !config_.default_lun);
   std::memcpy(command.request.cdb.data(), &header.bytes[32], command.request.cdb.size());
   command.request.data.assign(pdu.data.begin(), pdu.data.end());
   command.expected_bytes = expected;

@@ -25,6 +25,7 @@ struct TargetConfig {
   Array* default_lun = nullptr;              // another LUN, under the same number
   uint64_t rejects_over_bytes = UINT64_MAX;  // with a Reject PDU, whatever limit the LUN states
   std::optional<Credentials> initiator_credentials, target_credentials;
+  bool drops_high_byte_of_lun = false;  // as SPDK does, so that LUN 256 is LUN 0
   bool allows_digests = false;
   bool varied_manner = false;  // each connection draws a Manner of its own
 };

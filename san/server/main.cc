@@ -203,6 +203,8 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
   serve.add_option("--product", options.product, "Likewise")->capture_default_str();
   add_parsed(serve, "--rejects-over", options.target.rejects_over_bytes, parse_size,
              "Answer a longer command with a Reject PDU");
+  serve.add_flag("--drops-high-byte-of-lun", options.target.drops_high_byte_of_lun,
+                 "Take LUN 256 for LUN 0");
   options.target.allows_digests = true;
   serve.add_flag(
       "--allow-digests,!--no-digests", options.target.allows_digests,

@@ -183,6 +183,14 @@ def test_a_command_that_does_not_end_is_logged(cast, fault, line):
     writer.do("assert os.pread(f, 28672, 0) == b'b' * 28672")
 
 
+@pytest.mark.parametrize("guard", ["", "high_lun_must_be_listed"])
+def test_a_high_number_is_not_taken_for_another_lun(tmp_path, without_guard, guard):
+    without_guard(guard)
+    with San(tmp_path, size="1G", drops_high_byte_of_lun=True) as san:
+        result = atsfs("format", san.url.removesuffix("0") + "256", "--skip-qualify")
+        assert ("lists no LUN 256" in result.stderr) == (commands(san, "write") == 0) == (not guard)
+
+
 def test_a_chap_secret_may_end_as_on_windows(tmp_path):
     (tmp_path / "secret").write_bytes(b"correct-horse-battery\r\n")
     with San(tmp_path / "san", size="1G", chap="joe:correct-horse-battery") as san:

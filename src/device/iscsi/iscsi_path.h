@@ -72,6 +72,7 @@ class IscsiPath final : public Path {
   void adopt(Names names);
   Task<Status> log_in_at_its_group(Duration limit);
   Task<Status> log_in(Duration limit);
+  Task<Status> check_number();
   Task<Status> choose_name();
   Task<Result<LunIdentity>> look_as(const IscsiLogin& login, uint64_t disconnections);
   Task<Status> try_name(const IscsiLogin& login, uint64_t disconnections);
@@ -83,7 +84,7 @@ class IscsiPath final : public Path {
   std::list<Names> names_;  // the last are in use, but a connection may still refer to others
   Rename rename_;           // until it has answered
   const IscsiLogin* login_ = nullptr;
-  bool has_chosen_name_ = false;
+  bool has_chosen_name_ = false, is_number_checked_ = false;
   std::optional<LunIdentity> hosts_lun_;  // as the onlooker has seen it
   std::optional<bool> is_timed_;
   uint64_t disconnections_ = 0;

@@ -22,6 +22,7 @@ enum Opcode : uint8_t {
   write_16 = 0x8A,
   write_same_16 = 0x93,
   service_action_in_16 = 0x9E,
+  report_luns_12 = 0xA0,
   maintenance_in_12 = 0xA3,
 };
 
@@ -167,6 +168,8 @@ OwnedCommand read_caching_mode() {
 }
 
 OwnedCommand report_port_groups() { return asking_for(start(maintenance_in_12, 0x0A), 4 * KiB); }
+
+OwnedCommand report_luns() { return asking_for(start(report_luns_12), 128 * KiB); }
 
 OwnedCommand read_control_mode() {
   Command command = start(mode_sense_10, 0x08);

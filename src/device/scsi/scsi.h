@@ -60,6 +60,7 @@ OwnedCommand get_lba_status(Sector first);
 OwnedCommand read_caching_mode();
 OwnedCommand read_control_mode();
 OwnedCommand report_port_groups();
+OwnedCommand report_luns();
 // Some targets hang if they are offered much more room than libmultipath offers.
 inline constexpr uint16_t first_room_for_keys = 8 * KiB;
 OwnedCommand read_keys(uint16_t room = first_room_for_keys);
