@@ -110,6 +110,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Faults of files that no host can cure](what-no-host-can-cure.md)
 - [Seeing a migration's connection without a poll](seeing-a-connection.md)
 - [The last bugs of tickets](last-bugs-of-tickets.md)
+- [Guests' disks: rules at the point of use, and no declared runs yet](guests-disks.md)
 - [Restarting a dead host's domains](restarting-domains.md)
 - [The fence guards each change of a VM's record](fenced-vm-records.md)
 - [In a stall, only the disk may wait](only-the-disk-waits.md)

@@ -29,8 +29,15 @@ The kernel [serves a cached page without asking](bugs/cached-pages-outlast-a-pau
 
 ## An overlay with no locks starts on a running guest's disk
 
+**Its assumption [was dropped](bugs/overlay-starts-on-a-written-base.md), and the fault is cured:** an appliance must now say what it is doing.
+
 A QEMU opens a file only to read, takes no lock, and writes another file. If the second is an overlay of the first, it must be refused. If it is a backup appliance's own disk, it must not.
-The link [may exist only in QEMU's memory](bugs/overlay-without-locks.md), so the calls and the bytes are the same. **It assumes** that such appliances must work. Test: `test_an_overlay_without_locks_does_not_start_on_a_running_guests_disk`.
+The link [may exist only in QEMU's memory](bugs/overlay-without-locks.md), so the calls and the bytes are the same. **It assumes** that such appliances must work.
+
+## An old save is given a later guest's XML
+
+The memory of a guest on a file has no byte of ours, so its ticket travels only in the save's XML. `virsh save-image-define` replaces that, and calls no hook. An old save with the later XML, and the later guest's own save, then bring the same word and make the same calls.
+**It assumes** that a restore needs no record outside its save. Test: `test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests`.
 
 ## A disk from other storage, plugged in just before a death
 

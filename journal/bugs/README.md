@@ -12,6 +12,9 @@ Below, each is in one family, and the largest family comes first. The families a
 ## Stale guests and migration
 
 - [A console log beside the disk failed a migration](console-log-fails-a-migration.md)
+- [On a guest's own host, `cp` wiped its running disk](cp-wipes-a-running-disk.md)
+- [After one ENOSPC, a guest with no locks kept its old ticket](undone-write-hides-a-cont.md)
+- [`export --socket` took a qcow2 file](socket-serves-a-container.md)
 - [Another writer on its host hid that a source went on](another-writer-hides-going-on.md)
 - [A guest that booted beside a writer could write after it](boot-beside-a-writer.md)
 - [`atsfs can-migrate` said yes on a fenced host](can-migrate-says-yes.md)

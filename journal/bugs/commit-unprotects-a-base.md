@@ -17,6 +17,6 @@ An independent test showed that a target with `--ticket` or `--unchecked` then g
 **What failed.** Leaving out a file that was first opened after the start, unless an overlay on the volume names it. That freed the plugged-in disk.
 But a base that is plugged in beneath an overlay on other storage is opened in the same way, and it could be written again after a commit. That is worse than D376, so the change was dropped, and a test now covers the case.
 
-**What remains.** After a cancelled active commit, QEMU 7.2 keeps the base open to write, and a process on the same host can write it: L377.
+**After a cancelled active commit,** QEMU 7.2 keeps the base open to write, and a process on the same host could write it: L377. It is now [kept as the guest's own disk is](cp-wipes-a-running-disk.md).
 
 **Test.** `tests/guests/test_commits_without_locks.py`.

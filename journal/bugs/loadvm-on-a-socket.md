@@ -12,7 +12,7 @@
 So the export also refuses that ticket once the guest has written under a later one, and running rings where it left settled ones.
 
 **If no daemon sees either command,** the rings have no ticket. That was known issue L251. Running rings now carry the number of their connection, and the export saves the last over which its guest wrote.
-Rings from an earlier one are refused. The number has 13 bits, so memory that is a multiple of 8,192 connections old would pass.
+Rings from an earlier one are refused. The number has 13 bits, so memory that is a multiple of 8,192 connections old would pass. [An exact rule](loadvm-after-an-arrival.md) has replaced it.
 
 **Cost.** The export's record is saved once more for each connection.
 

@@ -7,13 +7,13 @@
 **Cause.** No ticket comes for a file that is only read, and this domain wrote nothing on that volume.
 
 **Fix.** The mark now has the tenure of each base's last writer, as it was while the guest had a lease. The hook compares that on the target, before a migration sends any memory, and before a restored guest runs.
-It does so only on volumes where the domain writes nothing. Elsewhere a ticket shows that the guest was not fenced, and a migration just after a snapshot would have to wait for the mark.
+For a migration it does so only on volumes where the domain writes nothing. Elsewhere a ticket shows that the guest was not fenced, and a migration just after a snapshot would have to wait for the mark.
 
 **What failed.** The check was first meant for `prepare`, but libvirt names the bases that it finds by itself only at `started`. By then QEMU has used up the operator's `--unchecked`, so the daemon says which guest has it.
 
 **Not chosen.** Asking whether the source's host has a reader lease. Another guest there may have one, and a host that is cut off cannot say that it was fenced.
 
-**What remains** is L330: a guest without libvirt has no mark. Nor is a base compared at a restore if its overlay is on the same volume.
+**What remains** is L330: a guest without libvirt has no mark.
 
 **Cost.** The follower asks the daemon about each base once a second. A save whose base was rewritten with the same bytes needs `--unchecked` for that base.
 

@@ -113,7 +113,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     CO_ASSIGN(path, co_await volume->path_of(file));
   }
   std::map<Process, Json> by_process, written_in;
-  std::set<Process> stopped;
+  std::set<Process> stopped, unsaved;
   for (Handle* handle : daemon->guests_handles(file)) {
     const Token& token = handle->token();
     const Credential& credential = token.guest.credential;
@@ -123,6 +123,9 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     const bool has_a_lease = token.needs_lease() && handle->image().content();
     const bool is_stopped = handle->is_suspended() || handle->user().is_superseded();
     if (is_stopped) stopped.insert(token.process);
+    // On a file, a save ends that lock.
+    if (runs_a_guest(token.program) && token.access == Access::exclusive)
+      unsaved.insert(token.process);
     if (has_a_lease && !is_stopped)
       written_in[token.process] = handle->image().lease_holder().written_in().value;
     by_process[token.process] = {
@@ -136,6 +139,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   Json guests = Json::array();
   for (auto& [process, guest] : by_process) {
     guest["is_stopped"] = stopped.contains(process);
+    guest["is_unsaved"] = unsaved.contains(process);
     guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
     guests.push_back(std::move(guest));
   }

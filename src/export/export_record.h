@@ -41,14 +41,6 @@ struct ExportRecord {
   // The numbers of its present connection, and of the last over which it has changed the image.
   uint64_t connections = 0, last_writing_connection = 0;
 
-  // A guest's first number is random, since its memory may have one from another export. Both
-  // halves begin alike, so every later number tells the first. An older daemon began at 0.
-  void number_connections_from(uint32_t random) {
-    connections = uint64_t(random) << 32 | random;
-    last_writing_connection = 0;
-  }
-  uint64_t first_connection() const { return connections >> 32 << 32 | connections >> 32; }
-
   bool is_connected() const {
     return state != DiskState::idle && state != DiskState::dead_and_idle;
   }

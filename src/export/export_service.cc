@@ -107,7 +107,10 @@ class ExportService final : public Service {
   // A guest that has arrived already needs no ticket for a disk that is plugged in, or in again.
   Task<bool> is_incoming(Process guest, uid_t user, FileId file) {
     if (host_.link_watch().has_arrived(guest)) co_return false;
-    if (co_await programs_.as_a_guest(guest, guest.id, user) == Program::guest) co_return false;
+    if (co_await programs_.as_a_guest(guest, guest.id, user) == Program::guest) {
+      const bool brings_memory = co_await programs_.starts_from_a_snapshot(guest, user);
+      if (!brings_memory || !guard("loaded_snapshot_is_no_boot")) co_return false;
+    }
     const std::shared_ptr<Volume> volume = host_.volume();
     co_return !co_await is_plugged_in(*volume, guest, file);
   }

@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "base/task_group.h"
+#include "export/raw_note.h"
 #include "image/early_reads.h"
 #include "image/image.h"
 #include "image/tickets.h"
@@ -107,6 +108,7 @@ Task<Status> ImageDisk::create() {
   record_.history = host_.volume()->lineage().history;
   CO_TRY(co_await open());
   co_await close();
+  CO_TRY(co_await check_is_raw(host_.volume(), record_.options.file, name()));
   co_return save_record(host_.saved_state(), record_);
 }
 
@@ -148,7 +150,8 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
     record_.stopped_with = {};
     record_.arrival = {is_incoming ? Credential::missing() : Credential::needless()};
     if (!is_read_only()) {
-      record_.number_connections_from(host_.loop().random() % INT32_MAX + 1);
+      record_.connections = 1;
+      record_.last_writing_connection = 0;
       if (const auto left = host_.vouchers().take(record_.options.file, guest))
         record_.arrival = Arrival::vouched_for_by(*left);
     }
@@ -159,6 +162,11 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
   // For the size and the note. For a guest that has run a failure is no matter.
   Status looked = co_await look_at_image();
   if (!looked && record_.state == connected) looked = co_await keep_looking(looked.error());
+  // The file may have been written over since it was exported.
+  if (looked && is_new && !is_incoming && record_.state == connected) {
+    const Status is_raw = co_await check_is_raw(host_.volume(), record_.options.file, name());
+    if (failed_with(is_raw, Code::invalid)) looked = is_raw;
+  }
   if (!looked && leaving_) co_return;  // a new guest is that to the next daemon too
   lacks_its_arrival_ = false;
   if (is_new && is_read_only() && hold_) record_.arrival = {missing_as_of_now(hold_->handle())};

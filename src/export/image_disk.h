@@ -65,7 +65,6 @@ class ImageDisk final : public Disk {
   Task<Stop> pause() override;
   Task<Stop> hand_over() override;
   void note_settled_rings() override;
-  uint16_t connection_number() const override { return record_.connections % connection_numbers; }
   GuestDisk& guest_disk() override { return guest_disk_; }
   Handle* handle() override;
   Task<Status> serve(GuestRequest& request) override;

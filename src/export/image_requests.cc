@@ -1,5 +1,8 @@
 // The guest's requests to an ImageDisk.
+#include <spdlog/spdlog.h>
+
 #include "export/image_disk.h"
+#include "export/raw_note.h"
 
 namespace atsfs::vhost {
 
@@ -23,6 +26,13 @@ Task<Status> ImageDisk::serve(GuestRequest& request) {
     while (record_.is_dead() && holds_requests()) co_await hold_may_end_.wait();
     if (catching_up_.running() > 0) co_await catching_up_.wait_until_fewer_than(1);
     CO_TRY(admit());
+    if (request.writes_a_containers_header()) {
+      const Status noted = co_await note_that_it_is_raw(host_.volume(), record_.options.file);
+      if (!noted)
+        spdlog::warn("{}: its next export needs --raw: {}", name(), noted.error().message);
+      if (record_.is_dead() && holds_requests()) continue;
+      CO_TRY(admit());
+    }
     // No worker has a shortcut for a new connection's first change.
     if (is_change && record_.last_writing_connection != record_.connections) {
       record_.last_writing_connection = record_.connections;

@@ -166,11 +166,7 @@ void ImageDisk::note_settled_rings() {
 // QEMU does not know that this device is a disk, so its `loadvm` puts back only the memory.
 bool ImageDisk::are_from_an_earlier_stop(RingMark rings) const {
   const Ticket given = record_.stopped_with;
-  if (record_.token && rings.state == RingState::running) {
-    const uint64_t age = (record_.connections - rings.connection) % connection_numbers;
-    const uint64_t oldest = std::max(record_.first_connection(), record_.last_writing_connection);
-    if (age > record_.connections - oldest) return true;
-  }
+  if (record_.token && rings.was_loaded && guard("loaded_running_ring_is_refused")) return true;
   if (!record_.token || given == Ticket{}) return false;
   if (rings.state == RingState::running) return record_.has_settled_rings;
   // No daemon may have been there for its last stop.

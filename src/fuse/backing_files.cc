@@ -12,6 +12,8 @@
 namespace atsfs::fuse {
 namespace {
 
+constexpr Duration wait_for_a_close = 2s, gap_between_looks = 20ms;
+
 // QEMU also opens its own disk to read: before it wants to write, while it waits for a migration,
 // and after one. A target can tell its source's backing file by the source's lease, and its own
 // disk, which a backup may be reading, by its name.
@@ -43,9 +45,13 @@ Task<Status> forbid_writers(Opening& opening, std::function<bool(const Opening&)
                       .process = opening.handle->token().process.id,
                       .user = opening.marks.user};
   if (opening.closing || opening.file.locks->conflict_with(lock)) co_return ok();
+  const bool was_its_disk = opening.handle->user().reads_its_former_disk();
   const Status leased = co_await set_access(opening, Access::shared);
   if (!leased) co_return failed_with(leased, Code::busy) ? ok() : leased;
-  const bool is_due = !opening.closing && is_still_due(opening);
+  // With no lease, its reads go on being judged.
+  const bool has_changed = was_its_disk && !opening.closing &&
+                           opening.handle->image().has_outdated(opening.handle->token().guest);
+  const bool is_due = !opening.closing && !has_changed && is_still_due(opening);
   co_return co_await change_table(opening, [=](ByteLocks& locks) {
     if (is_due) locks.lock(lock);
   });
@@ -127,7 +133,6 @@ bool is_only_read(const Opening& opening) {
 
 // A reader lease waits for a close that is on its way, and for the takeover of a silent writer.
 Task<Status> check_has_no_writer(Host& host, FileId base) {
-  constexpr Duration wait_for_a_close = 2s, gap_between_looks = 20ms;
   const std::shared_ptr<Volume> volume = host.volume();
   CO_ASSIGN(const std::unique_ptr<Handle> handle, co_await volume->open(base));
   Status status = co_await handle->set_access(Access::shared);
@@ -141,6 +146,24 @@ Task<Status> check_has_no_writer(Host& host, FileId base) {
   if (status) co_return ok();
   co_return fail(status.error().code, "an overlay cannot start on its backing file: {}",
                  status.error().message);
+}
+
+Error has_a_writer() {
+  return {Code::busy,
+          "a guest with no locks cannot read a file that had a writer; start it again, "
+          "or set the file's user.atsfs.rewritable to 1"};
+}
+
+// It waits for a close that is on its way, but claims nothing.
+Task<Result<bool>> becomes_free(EventLoop& loop, Handle& handle) {
+  for (const Instant deadline = loop.now() + wait_for_a_close;;) {
+    const std::shared_ptr<Image> image = handle.image().shared_from_this();
+    CO_TRY(co_await image->refresh());
+    if (handle.is_being_handed_over()) co_return false;
+    if (!handle.is_held_for(Access::exclusive)) co_return true;
+    if (loop.now() >= deadline) co_return false;
+    co_await loop.sleep(gap_between_looks);
+  }
 }
 
 // It had no writer as that guest opened it.
@@ -214,6 +237,41 @@ Task<Status> lock_if_named_as_a_base(Filesystem& filesystem, Opening& base) {
   if (!unwritten) co_return failed_with(unwritten, Code::busy) ? unwritten : ok();
   const Status kept = co_await forbid_writers(base, is_only_read);
   co_return failed_with(kept, Code::superseded) ? kept : ok();
+}
+
+Task<Status> lock_before_a_read(Request request, Opening& opening, uint64_t offset) {
+  Filesystem& filesystem = request.filesystem;
+  const Handle& handle = *opening.handle;
+  const std::vector<Opening*> own = opening.of_its_process();
+  auto is_for_writing = [](const Opening* any) { return any->handle->token().is_open_for_writing; };
+  // A target reads its own disk beside its source.
+  const bool is_arriving = opening.program() != Program::guest &&
+                           (handle.token().guest.credential.names_a_hold() ||
+                            !filesystem.host.link_watch().has_arrived(handle.token().process));
+  if (is_arriving || handle.is_suspended() || std::ranges::any_of(own, is_for_writing) ||
+      !guard("base_is_locked_before_a_read"))
+    co_return ok();
+  if (opening.has_met_a_writer) co_return fail(has_a_writer());
+  bool needs_no_lock = std::ranges::any_of(own, takes_locks);
+  // QEMU probes each file's start before it takes its locks, or opens its own disk to write.
+  if (!needs_no_lock && offset == 0) {
+    if (!handle.is_held_for(Access::exclusive)) co_return ok();
+    const Startup startup =
+        co_await filesystem.programs.startup_of(handle.token().process.id, opening.marks.user);
+    if (startup != Startup::over) co_return ok();
+  }
+  if (!needs_no_lock) needs_no_lock = co_await is_rewritable(opening);
+  if (needs_no_lock) {
+    opening.reads_without_a_lease = true;
+    filesystem.files.keep(opening);
+    co_return ok();
+  }
+  CO_ASSIGN(const bool is_free, co_await becomes_free(filesystem.host.loop(), *opening.handle));
+  if (is_free) CO_TRY(co_await forbid_writers(opening, [](const Opening&) { return true; }));
+  if (opening.access() != Access::none) co_return ok();
+  // A later try could fall into that writer's switchover, and take its disk.
+  opening.has_met_a_writer = true;
+  co_return fail(has_a_writer());
 }
 
 Task<Status> unlock_for_guest(Opening& opening) {

@@ -18,6 +18,9 @@ Task<> lock_after_a_commit(Opening& closing);
 Task<Status> check_named_bases(Filesystem& filesystem, Process guest);
 // This is for a guest that takes up a file that it only reads, as when it has been restored.
 Task<Status> lock_if_named_as_a_base(Filesystem& filesystem, Opening& base);
+// Before each read for which Opening::may_be_an_unlocked_base(). No header need name a base, but a
+// guest that reads one relies on it. So it gets its lock now, or else Code::busy from now on.
+Task<Status> lock_before_a_read(Request request, Opening& opening, uint64_t offset);
 // After each first open by a guest that brings memory, and may stay paused for long. It notes how
 // the file stands, and keeps writers off each base that a header names.
 Task<> keep_bases_of_an_arrival(Filesystem& filesystem, Opening& opening);

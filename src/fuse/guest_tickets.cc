@@ -14,6 +14,7 @@
 #include "image/tickets.h"
 #include "layout/bucket.h"
 #include "machine/links.h"
+#include "machine/system_calls.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -346,6 +347,16 @@ Task<Status> note_guests_seek(Request request, Opening& opening) {
                    handle.token().process.id);
   }
   co_return co_await take_up(request, opening);
+}
+
+Task<> note_guests_truncate(Request request, Opening& opening, uint64_t before, uint64_t size) {
+  const bool may_undo = std::exchange(opening.may_be_undoing, false);
+  if (!state_of(opening).credential.is_a_guests() || takes_locks(opening)) co_return;
+  bool is_a_resize = size > before || !guard("undoing_hides_no_cont");
+  if (!is_a_resize && size == before && !may_undo)
+    is_a_resize =
+        co_await is_in_ftruncate(request.filesystem.host.loop(), request.header.pid, size);
+  opening.marks.has_truncated = is_a_resize;
 }
 
 Task<Result<bool>> is_a_needless_save(Opening& opening, uint64_t offset, Buffers data) {

@@ -28,6 +28,10 @@ void excuse_backing_file(Host& host, Opening& opening);
 Task<Status> note_guests_open(Request request, Opening& opening);
 // Before the answer to a seek to the end, which is how QEMU takes up a disk after a switchover.
 Task<Status> note_guests_seek(Request request, Opening& opening);
+// After a truncate that has succeeded. QEMU seeks to the end after a resize, but not after it or
+// the kernel has undone a change that failed. A seek that is wrongly expected would hide a `cont`,
+// and one that is wrongly not costs only a new ticket. So in any doubt none is.
+Task<> note_guests_truncate(Request request, Opening& opening, uint64_t before, uint64_t size);
 // Whether this is a TPM's first write, and changes no byte. Its hold has then begun. A target saves
 // what it has just loaded, and to write that would end the ticket of a source that may yet go on.
 Task<Result<bool>> is_a_needless_save(Opening& opening, uint64_t offset, Buffers data);

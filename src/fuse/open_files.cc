@@ -81,6 +81,8 @@ Task<> OpenFiles::carry_on() {
   for (const auto& [id, file] : std::exchange(inherited_, {})) {
     for (const auto& [number, saved] : file.openings) {
       Opening& opening = add(number, volume, volume->restore(saved.first), saved.second);
+      opening.marks.has_truncated = false;  // nobody knows whether that answer got out
+      opening.may_be_undoing = true;
       opening.changes = opening.has_looked_beneath = saved.first.has_changed;
       const bool has_lost_locks = file.lock_holders.contains(number) && !volume->adopted(id).locks;
       if (has_lost_locks) opening.handle->note_fence();
@@ -200,7 +202,8 @@ void OpenFiles::share(Opening& opening, SharedBounds bounds) {
 void OpenFiles::update_shared(Opening& opening, SharedOpening shared) {
   ATSFS_ASSERT(!opening.closing);
   shared.is_guests_disk = opening.access() == Access::exclusive;
-  const bool is_for_the_core = opening.marks.loads_bitmaps_until != Instant{};
+  const bool is_for_the_core =
+      opening.marks.loads_bitmaps_until != Instant{} || opening.may_be_an_unlocked_base();
   shared.disk = is_for_the_core ? nullptr : &opening.disk;
   shared.changes = &opening.changes;
   shared.is_qemus = is_qemus(opening);

@@ -38,7 +38,7 @@ struct Marks {
   bool unnamed = false;         // made by O_TMPFILE, and not linked yet
   bool flushed = false;         // a descriptor of it was closed, so its RELEASE may be on the way
   bool is_given_up = false;     // no resume is to be waited for
-  bool has_truncated = false;   // since its last seek to the end
+  bool has_truncated = false;   // and QEMU's seek is sure to follow: see guest_tickets.h
   bool is_yet_to_seek = false;  // as QEMU does after its first open of a file
   bool had_readers = false;     // as a target opened it, or as its guest began a commit into it
   // Under this host's writer lease, the file had no data beyond the kernel's size, and no other
@@ -64,10 +64,13 @@ struct Opening {
   GuestDisk disk;
   std::atomic<uint64_t> changes = 0;  // counts those that have ended, well or not
   uint64_t published_changes = 0;
+  bool may_be_undoing = false;  // an fallocate has failed since its last truncate, or may have
   bool closing = false;
   bool closes_a_lease = false;
-  bool may_be_a_probe = false;      // by the flags of its open: see pool_probes.h
-  bool has_looked_beneath = false;  // see lock_backing_files()
+  bool may_be_a_probe = false;         // by the flags of its open: see pool_probes.h
+  bool has_looked_beneath = false;     // see lock_backing_files()
+  bool reads_without_a_lease = false;  // by its guest's choice: see lock_before_a_read()
+  bool has_met_a_writer = false;       // there, and is refused
   bool was_empty = false;  // at its first change, so its guest may be formatting an overlay
   std::map<uint32_t, bool> uses_pwrite{};  // by thread: see space_waits.h
   Instant next_explanation{};              // see explain_missing_ticket()
@@ -94,6 +97,11 @@ struct Opening {
   LockOwner stand_in() const { return {number.value}; }  // see lock_for_guest()
   bool is_locked_for_its_guest() const;
   bool is_to_look_beneath() const { return !has_looked_beneath && runs_a_guest(program()); }
+  bool may_be_an_unlocked_base() const {
+    const Token& token = handle->token();
+    return runs_a_guest(token.program) && !token.is_open_for_writing && !token.guest.has_held &&
+           token.access == Access::none && !reads_without_a_lease;
+  }
   uint64_t node() const { return marks.node; }
 };
 

@@ -1,5 +1,6 @@
 #include "guest/guest_disk.h"
 
+#include "layout/containers.h"
 namespace atsfs {
 namespace {
 
@@ -63,9 +64,14 @@ Task<Status> GuestDisk::serve_from_worker(ThreadId worker, GuestRequest& request
                             [&] { return serve_on_core(request, front_end); });
 }
 
+bool GuestRequest::writes_a_containers_header() const {
+  return operation == Operation::write && offset == 0 && !container_beginning_with(data).empty();
+}
+
 Task<Served> GuestDisk::try_shortcut(ThreadId worker, GuestRequest& request) {
   const std::shared_ptr<Shortcut> shortcut = shortcut_of(worker);
-  if (!shortcut || !shortcut->is_open() || request.operation == Operation::discard)
+  if (!shortcut || !shortcut->is_open() || request.operation == Operation::discard ||
+      request.writes_a_containers_header())
     co_return Served{Served::Kind::declined};
   if (request.operation == Operation::sync) co_return co_await shortcut->sync(worker);
   if (request.operation == Operation::write)

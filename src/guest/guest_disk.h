@@ -23,6 +23,7 @@ namespace atsfs {
 struct GuestRequest {
   // On the core: the request itself, and nothing round it. A write gives way: see space_wait.h.
   Task<Status> apply_to(Handle& handle);
+  bool writes_a_containers_header() const;  // which is for the core: see export/raw_note.h
 
   Operation operation;
   uint64_t offset = 0;

@@ -7,7 +7,8 @@
 // A handle that was open when this host gave the lease up is refused changes and exclusive access,
 // with Code::superseded, once another host has written, unless it has asked for a lock (src/locks).
 //
-// A guest is judged by its ticket instead: see tickets.h.
+// A guest is judged by its ticket instead: see tickets.h. While it holds the file, the other
+// programs of its host can only grow that: see Holds::check_is_no_outsider().
 //
 // A handle outlives its incarnation, and as a Token even its process. From a fence until it has
 // been woken in a later incarnation (waking.h) it is suspended: requests fail with Code::fenced.

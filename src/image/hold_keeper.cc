@@ -62,12 +62,12 @@ Task<Status> HoldKeeper::renew(User& user) {
 
 Task<Status> HoldKeeper::clear_the_way(User& user) {
   CO_ASSIGN(const auto step, co_await lease_holder_.begin_writers_step());
-  CO_TRY(holds_.check_welcome(user, lease_holder_.lease().record()));
+  if (!holds_.check_is_no_outsider(user)) co_return ok();
   holds_.outdate_saves_beside(user);
   CO_TRY(co_await lease_holder_.amend_tickets(
       [&](LeaseRecord& next) { holds_.strike_for(user, next, lease_holder_.written_in()); }));
-  CO_TRY(holds_.check_welcome(user, lease_holder_.lease().record()));  // which may be newer now
-  user.is_clear = holds_.ended() == 0 && user.token.guest.drawn == Ticket{};
+  user.is_clear = holds_.ended() == 0 && user.token.guest.drawn == Ticket{} &&
+                  holds_.check_is_no_outsider(user);
   co_return ok();
 }
 

@@ -20,7 +20,8 @@ class HoldKeeper {
   Task<Status> begin(User& user, Purpose purpose, bool is_a_new_tenure);
   // For a holder that has drawn another ticket.
   Task<Status> renew(User& user);
-  // Before a change of content. On success User::is_clear, unless a hold has ended meanwhile.
+  // Before a change of content. On success User::is_clear, unless a hold has begun or ended
+  // meanwhile.
   Task<Status> clear_the_way(User& user);
   // Before a change that only grows the file or reserves space.
   Task<Status> keep_the_list();

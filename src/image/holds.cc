@@ -234,11 +234,27 @@ void Holds::record(LeaseRecord& lease, Tenure written_in) const {
   if (is_of_no_use && find_holder_beside(nullptr)) show_a_holder(lease);
 }
 
+Status Holds::check_is_no_outsider(const User& user) const {
+  if (user.token.guest.credential.is_a_guests()) return ok();
+  for (const User& other : users_) {
+    // qemu-nbd and qemu-storage-daemon serve a guest that we cannot see.
+    const bool serves_a_guest = other.token.program == Program::qemu_tool &&
+                                other.access == Access::exclusive &&
+                                other.token.process != user.token.process;
+    if (!holds(other) && !serves_a_guest) continue;
+    const bool have_agreed = is_locking(user) && (serves_a_guest || has_a_lock(other));
+    if (have_agreed || !guard("running_guest_keeps_outsiders_off")) continue;
+    return fail(Code::busy, "process {} of this host is using it as a disk; stop that guest first",
+                other.token.process.id);
+  }
+  return ok();
+}
+
 Status Holds::check_welcome(const User& user, const LeaseRecord& lease) {
   const GuestState& guest = user.token.guest;
   const bool boots = guest.credential.kind == Credential::Kind::needless && !guest.has_held &&
                      user.token.program != Program::incoming_guest;
-  if (guest.credential.is_a_guests() && !boots) return ok();
+  if (!boots) return ok();
   const Incarnation successor = successor_of(lease, context_);
   const bool is_named = successor && successor != context_.session.self();
   auto may_be_migrating = [&](const User& other) {
@@ -250,13 +266,6 @@ Status Holds::check_welcome(const User& user, const LeaseRecord& lease) {
   return fail(Code::busy,
               "a guest of this host is migrating with this image. If that has failed, end its "
               "target and run 'atsfs handoff IMAGE --cancel'");
-}
-
-void Holds::recheck_tools() {
-  auto is_a_clear_tool = [](const User& user) {
-    return user.is_clear && !user.token.guest.credential.is_a_guests();
-  };
-  if (find_holder_beside(nullptr) && std::ranges::any_of(users_, is_a_clear_tool)) block_changes();
 }
 
 void Holds::outdate_saves_beside(User& writer) {

@@ -5,7 +5,7 @@
 // - A hold ends when no handle of its guest needs the writer lease. Its token says so before its
 //   ticket is entered.
 // - A user's changes skip HoldKeeper::clear_the_way() only while User::is_clear, which ends
-//   whenever a ticket may become good.
+//   whenever a ticket may become good, and whenever a hold begins.
 #pragma once
 
 #include <vector>
@@ -49,10 +49,12 @@ class Holds {
   void forget_ended(size_t count);
   // Enters those, and shows a running guest's ticket in place of one that nobody can use.
   void record(LeaseRecord& lease, Tenure written_in) const;
-  // These three are for guests with no locks. See lease/live_tickets.h.
-  // Code::busy for a tool, or a guest that boots, beside one that may be migrating.
+  // Code::busy if `user` may not change the content, since a guest is running on it. Guests share a
+  // disk by their own choice, and QEMU's locks decide among all who take them.
+  Status check_is_no_outsider(const User& user) const;
+  // These two are for guests with no locks. See lease/live_tickets.h.
+  // Code::busy for a guest that boots beside one that may be migrating.
   Status check_welcome(const User& user, const LeaseRecord& lease);
-  void recheck_tools();                     // a migration may have begun
   void outdate_saves_beside(User& writer);  // before strike_for()
   // For a lease that record() has seen. `writer` is about to change the file's content.
   void strike_for(const User& writer, LeaseRecord& lease, Tenure written_in) const;

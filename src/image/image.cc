@@ -99,7 +99,7 @@ std::optional<Pass> Image::try_change(const User& user) {
 std::shared_ptr<Shortcut> Image::shortcut(const User& user) {
   if (session_.device().workers() == 0 || !session_.fencing().allows_workers() || user.is_suspended)
     return nullptr;
-  if (refuses_reads(user) || has_a_draft(content())) return nullptr;
+  if (refuses_reads(user) || user.reads_its_former_disk() || has_a_draft(content())) return nullptr;
   std::optional<Pass> pass = user.token.has_changed ? try_change(user) : std::nullopt;
   const auto reach = pass ? Shortcut::Reach::reads_and_writes : Shortcut::Reach::reads;
   if (!pass) pass = try_read();
@@ -154,8 +154,7 @@ Task<Result<bool>> Image::has_overtaken(Token token) {
   CO_ASSIGN(const std::optional<View> seen, co_await view());
   if (seen) co_return has_moved_on(token, *seen);
   if (!try_read()) co_return fail(lease_is_changing());
-  if (token.guest.credential.is_a_guests())
-    co_return is_bad(token.guest, lease_holder_.with_ended_holds(), lease_holder_.written_in());
+  if (token.guest.credential.is_a_guests()) co_return has_outdated(token.guest);
   co_return judge(token, finding(), Occasion::lease) != Verdict::go_on;
 }
 
@@ -165,7 +164,11 @@ bool Image::refuses_reads(const User& user) const {
   if (guest.is_holding || !user.reads_only_its_own()) return false;
   if (user.is_superseded()) return true;
   return guest.credential.names_a_hold() && !lease_holder_.is_viewed() && content() &&
-         is_bad(guest, lease_holder_.with_ended_holds(), lease_holder_.written_in());
+         has_outdated(guest);
+}
+
+bool Image::has_outdated(const GuestState& guest) const {
+  return is_bad(guest, lease_holder_.with_ended_holds(), lease_holder_.written_in());
 }
 
 Tenure Image::latest_possible_writer() const {
@@ -255,6 +258,17 @@ Task<Status> Image::ready_tickets(User& user, bool keeps_content) {
   co_return ok();
 }
 
+// The close of one that has just ended may be on its way.
+Task<Status> Image::outwait_guests(User& user) {
+  for (const Duration deadline = context_.deadline(lease_wait);;) {
+    const Status allowed = lease_holder_.holds().check_is_no_outsider(user);
+    if (allowed) co_return allowed;
+    user.forget_changes();  // or its open descriptor would keep that guest from migrating
+    if (context_.has_passed(deadline)) co_return allowed;
+    CO_TRY(co_await session_.sleep(look_for_a_neighbours_end));
+  }
+}
+
 Task<Result<Pass>> Image::begin_change(User& user, std::optional<uint64_t> spares) {
   CO_TRY(co_await session_.confirmed());
   for (int attempt = 0; attempt < max_refresh_attempts; ++attempt) {
@@ -264,6 +278,7 @@ Task<Result<Pass>> Image::begin_change(User& user, std::optional<uint64_t> spare
         co_return fail(Code::busy, "`atsfs receive` is changing this file; wait for its end");
       CO_TRY(co_await session_.sleep(look_for_a_neighbours_end));
     }
+    if (content() && spares < content()->size()) CO_TRY(co_await outwait_guests(user));
     CO_TRY(co_await hold(user, Purpose::write, lease_wait));
     user.has_changed = true;
     if (user.token.is_guests) user.amend([](Token& next) { next.has_written = true; });
@@ -315,6 +330,8 @@ Task<Status> Image::set_access(User& user, Access access) {
   const bool unlocks =
       std::exchange(user.access, access) == Access::exclusive && access != Access::exclusive;
   if (unlocks) lease_holder_.holds().note_unlock(user);
+  if (access == Access::exclusive && user.token.program == Program::qemu_tool)
+    lease_holder_.holds().block_changes();
   CO_TRY(co_await lease_holder_.settle());
   if (unlocks) co_await lease_holder_.forget_ended_lock();
   co_return ok();

@@ -59,7 +59,8 @@ class Image : public std::enable_shared_from_this<Image> {
   // A guest that has this token, and no lease, is to be refused.
   bool has_moved_on(const Token& token, const View& view) const;
   Task<Result<bool>> has_overtaken(Token token);
-  bool refuses_reads(const User& user) const;  // as far as can be told without a view
+  bool has_outdated(const GuestState& guest) const;  // its ticket, under a lease
+  bool refuses_reads(const User& user) const;        // as far as can be told without a view
   // Just after a refresh: the last tenure that may have written, whatever its root page shows yet.
   Tenure latest_possible_writer() const;
   // Under a lease, or just after a refresh.
@@ -82,6 +83,7 @@ class Image : public std::enable_shared_from_this<Image> {
  private:
   Task<Status> hold(User& user, Purpose purpose, Duration wait);
   Task<Status> take_lease(User& user, Purpose purpose, Duration deadline, bool is_hurried);
+  Task<Status> outwait_guests(User& user);
   Task<Status> ready_tickets(User& user, bool keeps_content);
   bool must_keep_the_list() const;
   bool is_bad(const GuestState& guest, const LeaseRecord& lease, Tenure written_in) const;

@@ -31,7 +31,6 @@ void SuccessorWatch::start_if_due(std::shared_ptr<void> owner) {
 // After a failure, the next heartbeat starts it again.
 Task<> SuccessorWatch::run(std::shared_ptr<void>) {
   while (co_await lease_holder_.reload_lease() && may_be_asked() && is_named()) {
-    lease_holder_.holds().recheck_tools();
     // A lock may be on its way into the record, or be that of a handle that is being woken.
     if (lease_holder_.lease().record().is_asked_for && !users_.any_has(Access::exclusive) &&
         lease_holder_.holds().may_let_go()) {

@@ -113,7 +113,6 @@ void show(Handle& handle, Credential credential) {
     user->is_clear = user->has_no_source = false;
     image.recall_shortcut(*user);
   }
-  image.lease_holder().holds().recheck_tools();
   image.watch_for_arrivals();
 }
 

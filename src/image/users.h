@@ -59,8 +59,13 @@ struct User {
   // A guest takes whatever it reads from its disk for its own, so it may read only while it could
   // go on writing. Other programs expect to see other hosts' writes.
   bool reads_only_its_own() const {
-    return token.is_guests && token.is_open_for_writing && !token.takes_turns &&
-           guard("guest_reads_only_its_own_disk");
+    return token.is_guests && (token.is_open_for_writing || reads_its_former_disk()) &&
+           !token.takes_turns && guard("guest_reads_only_its_own_disk");
+  }
+  // With no lock of any kind, as beneath an overlay that has just been made.
+  bool reads_its_former_disk() const {
+    return token.guest.has_held && !token.guest.is_holding && !token.is_open_for_writing &&
+           !token.has_run && token.access == Access::none && guard("former_disk_is_judged");
   }
 
   void amend(auto change) {

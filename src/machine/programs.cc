@@ -223,6 +223,17 @@ Task<bool> Programs::has_qemus_driver(Process process, uid_t user) {
   co_return co_await ask(process.id, user, has_qemus_driver_in) == 1;
 }
 
+Task<bool> Programs::starts_from_a_snapshot(Process process, uid_t user) {
+  const std::optional<int> answer = co_await ask(process.id, user, [](int directory) {
+    bool has_it = false;
+    auto look = [&](std::string_view word, bool) {
+      has_it |= word == "-loadvm" || word == "--loadvm";
+    };
+    return int(!for_each_word(directory, look) || has_it);
+  });
+  co_return answer != 0;
+}
+
 Task<Startup> Programs::startup_of(pid_t thread, uid_t user) {
   const std::optional<int> answer =
       co_await ask(thread, user, [](int directory) { return int(startup_in(directory)); });

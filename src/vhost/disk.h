@@ -44,8 +44,6 @@ class Disk {
   virtual Task<Stop> pause() = 0;
   virtual Task<Stop> hand_over() = 0;
   virtual void note_settled_rings() {}  // all of them now have that ticket
-  // Running rings are marked with it, which dates memory that is saved while no daemon is there.
-  virtual uint16_t connection_number() const { return 0; }
 
   // Every request goes through it, and it calls the next two for those that come to the core.
   virtual GuestDisk& guest_disk() = 0;  // always the same, and for any thread

@@ -21,6 +21,14 @@ class InflightTable {
   // The requests to run again, oldest first, given how many answers the guest has been shown.
   Result<std::vector<uint16_t>> recover(uint16_t used_index, uint16_t ring_size);
 
+  // Before recover(), for a ring that is marked as running. QEMU makes a new table at each reset,
+  // and a driver then makes a new ring. So only a load of memory brings a running ring to a new
+  // table.
+  bool is_younger_than_its_ring() {
+    if (version_ == 0) store(is_younger_, uint64_t(1));
+    return is_younger_ != 0;
+  }
+
   void taken(uint16_t head) { store(order_[head], ++last_order_); }
   void put_back(uint16_t head) { store(order_[head], uint64_t(0)); }
   // Around the store that shows the guest its answer.
@@ -41,7 +49,8 @@ class InflightTable {
   uint16_t used_index_;
   uint64_t last_order_;
   std::array<uint64_t, max_ring_size> order_;  // by head; 0 if that head is not in flight
-  [[maybe_unused]] Spare<6> spare_;
+  uint64_t is_younger_;
+  [[maybe_unused]] Spare<5> spare_;
 };
 
 }  // namespace atsfs::vhost

@@ -53,7 +53,7 @@ Result<RingReply> RingServer::serve(const RingCall& call, std::span<const Descri
       reply.has_unanswered = has_unanswered_request(memory_, call.setup);
       break;
     case Kind::mark_running:
-      mark_running(memory_, call.setup, call.mark.connection);
+      mark_running(memory_, call.setup);
       break;
     case Kind::mark_settled:
       mark_settled(memory_, call.setup, call.mark.ticket, call.mark.writes_through);
@@ -66,8 +66,11 @@ Result<RingReply> RingServer::attach(uint32_t index, RingSetup setup) {
   const bool has_table =
       inflight_area_ && InflightTable::bytes_for(index + 1) <= inflight_area_->bytes().size();
   setup.inflight = has_table ? &InflightTable::within(*inflight_area_, index) : nullptr;
+  RingMark mark = read_mark(memory_, setup);
+  mark.was_loaded = mark.state == RingState::running && setup.inflight &&
+                    setup.inflight->is_younger_than_its_ring();
   ASSIGN(Ring ring, Ring::attach(memory_, setup));
-  const RingReply reply{.mark = read_mark(memory_, setup), .has_repeats = ring.has_repeats()};
+  const RingReply reply{.mark = mark, .has_repeats = ring.has_repeats()};
   rings_.insert_or_assign(index, std::move(ring));
   return reply;
 }

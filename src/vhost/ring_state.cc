@@ -49,8 +49,7 @@ void write_mark(const GuestMemory& memory, const RingSetup& setup, vring_used& u
       store(*half, uint32_t(mark.ticket.value >> std::exchange(shift, 32)));
   }
   const RingState state = mark.writes_through ? settled_writing_through : mark.state;
-  store(used.flags, uint16_t(uint16_t(state) | checksum_of(mark.ticket) |
-                             (mark.connection << 1 & checksum_bits)));
+  store(used.flags, uint16_t(uint16_t(state) | checksum_of(mark.ticket)));
 }
 
 }  // namespace
@@ -60,8 +59,7 @@ RingMark read_mark(const GuestMemory& memory, const RingSetup& setup) {
   if (!used) return {};
   const uint16_t flags = std::atomic_ref(used->flags).load();
   const auto state = RingState(flags & ~checksum_bits);
-  if (state == RingState::running)
-    return {.state = state, .connection = uint16_t((flags & checksum_bits) >> 1)};
+  if (state == RingState::running) return {.state = state};
   if (state == RingState::settled || state == settled_writing_through) {
     return {RingState::settled, read_ticket(setup, *used, flags & checksum_bits),
             state == settled_writing_through};
@@ -70,9 +68,9 @@ RingMark read_mark(const GuestMemory& memory, const RingSetup& setup) {
   return {std::atomic_ref(used->idx).load() == 0 ? RingState::unused : RingState::settled};
 }
 
-void mark_running(const GuestMemory& memory, const RingSetup& setup, uint16_t connection) {
+void mark_running(const GuestMemory& memory, const RingSetup& setup) {
   if (vring_used* used = find_used(memory, setup))
-    write_mark(memory, setup, *used, {.state = RingState::running, .connection = connection});
+    write_mark(memory, setup, *used, {.state = RingState::running});
 }
 
 bool has_unanswered_request(const GuestMemory& memory, const RingSetup& setup) {

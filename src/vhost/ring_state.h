@@ -8,7 +8,6 @@
 // whatever image it is restored beside, so a settled ring says that too.
 //
 // A settled ring also carries the ticket of the guest's hold, to a migration's target or a restore.
-// A running one has the number of its connection in place of that ticket's checksum.
 //
 // The state and a checksum of the ticket take up the used ring's flags but for the lowest. virtio
 // gives them no meaning, and drivers test only that one. A driver clears them when it makes a ring.
@@ -29,21 +28,19 @@ enum class RingState : uint16_t {
   running = 1 << 15,
 };
 
-inline constexpr uint16_t connection_numbers = 1 << 13;  // after which they wrap
-
 struct RingMark {
   RingState state = RingState::unused;
   // Only a settled ring has these two.
   Ticket ticket;
   bool writes_through = false;
-  uint16_t connection = 0;  // of a running ring: see Disk::connection_number()
+  bool was_loaded = false;  // a running ring has come with memory from another time
 
   auto operator<=>(const RingMark&) const = default;
 };
 
 // For a ring that is not in the guest's memory, these say `unused` and do nothing.
 RingMark read_mark(const GuestMemory& memory, const RingSetup& setup);
-void mark_running(const GuestMemory& memory, const RingSetup& setup, uint16_t connection = 0);
+void mark_running(const GuestMemory& memory, const RingSetup& setup);
 bool has_unanswered_request(const GuestMemory& memory, const RingSetup& setup);  // once stopped
 // For a stopped disk whose writes are flushed, and that has no unanswered request on any ring. One
 // ring speaks for all, since a target claims the disk as soon as its first has started.

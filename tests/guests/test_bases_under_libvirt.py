@@ -83,6 +83,19 @@ def test_a_save_is_restored_until_its_base_changes(make_site):
     host.virsh("restore", saved)
 
 
+def test_so_is_one_whose_overlay_is_on_the_same_volume(make_site):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    top = host.host.mount / "top"
+    run("qemu-img", "create", "-u", "-f", "qcow2", "-b", site.volume / "disk", "-F", "qcow2", top, "64M")
+    top.chmod(0o666)
+    host.virsh("create", site.xml(host, site.volume / "top"))
+    wait_until_its_base_is_marked(host)
+    host.virsh("save", "vm", saved)
+    change_once_free(site)
+    assert f"{site.volume}/disk: it has changed since" in host.attempt("restore", saved).stderr
+
+
 def change_once_free(site):
     command = ["qemu-io", "-c", "write 2M 4k", site.lab.hosts[-1].mount / "disk"]
     wait_until(lambda: subprocess.run(command).returncode == 0, "the end of its readers", 120)

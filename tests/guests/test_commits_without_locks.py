@@ -94,7 +94,6 @@ def test_a_disk_that_was_plugged_in_is_no_base_and_is_free_after_a_save(cast):
     expect(comes_true(lambda: not is_refused(write_to, lab.hosts[1].mount / "disk"), 10), "its source keeps it")
 
 
-@known_issue("QEMU keeps it open to write, so it looks like the guest's own disk")
 def test_a_base_is_kept_from_a_neighbour_after_a_cancelled_commit(cast):
     lab = cast.lab()
     top, base = overlay_elsewhere(lab)
@@ -105,4 +104,4 @@ def test_a_base_is_kept_from_a_neighbour_after_a_cancelled_commit(cast):
     wait_until(lambda: guest.qmp("query-block-jobs")[0]["ready"], "the commit", 120)
     assert not guest.qmp("block-job-cancel", device="merge")
     wait_until(lambda: not guest.qmp("query-block-jobs"), "its cancellation", 120)
-    expect(is_refused(write_to, base), "a process on the guest's host has written its base")
+    assert is_refused(write_to, base)

@@ -58,6 +58,23 @@ def test_so_is_one_whose_savevm_was_unseen_on_the_old_host(fleet, writes_there):
     assert guest.attempt(WRITE.format("D"))[0] != 0
 
 
+def test_a_qemu_that_starts_from_a_snapshot_is_refused_although_its_memory_has_no_ring(fleet):
+    host = fleet.lab.hosts[0]
+    fleet.create_image(VHOST)
+    store = ["-drive", f"file={create(fleet.lab.directory / 'store', 'qcow2')},format=qcow2,if=none"]
+    guest = fleet.boot(host, VHOST, arguments=store)
+    driver = f"echo {guest.run('basename $(readlink /sys/block/vda/device)')} >/sys/bus/virtio/drivers/virtio_blk"
+    guest.run(f"{driver}/unbind")
+    assert guest.qmp("human-monitor-command", {"command-line": "savevm old"}) == ""
+    guest.run(f"{driver}/bind")
+    guest.run(WRITE.format("B"))
+    guest.kill()
+    fleet.lab.wait_for_release("disk")
+    stale = fleet.launch(host, VHOST, arguments=[*store, "-loadvm", "old"])
+    stale.send(f"{driver}/bind")
+    assert verdict_on(stale) == "refused"
+
+
 @known_issue("QEMU tells a disk that has been reset nothing of a loadvm")
 def test_loadvm_is_refused_although_the_guest_had_reset_its_disk(fleet):
     """A guest resets it as it suspends. This one unbinds its driver, which the export cannot tell from that."""

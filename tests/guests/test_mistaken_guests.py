@@ -3,14 +3,10 @@
 import pytest
 from bare_qemu import blockdev
 from cast import create, name_successor, peek, vouch
-from mounted import MiB, run
+from mounted import MiB
 from test_arrivals import paused_target
 from test_stale_guests import assert_is_refused, images, migrated, with_and_without_locks, writing
 from test_tickets import both_ways, restore, save, tcp_address
-
-
-def write_with_a_tool(path):
-    run("qemu-io", "-f", "raw", "-c", "write -P 66 1M 4k", path, timeout=120)
 
 
 def is_accepted(lab, path, ticket):
@@ -18,7 +14,7 @@ def is_accepted(lab, path, ticket):
 
 
 @both_ways
-@pytest.mark.parametrize("writer", ["booted before", "booted after", "a tool"])
+@pytest.mark.parametrize("writer", ["booted before", "booted after"])
 def test_a_save_is_void_once_another_has_written_beside_its_qemu(cast, way, writer):
     lab = cast.lab()
     here, there = images(lab)
@@ -31,10 +27,7 @@ def test_a_save_is_void_once_another_has_written_beside_its_qemu(cast, way, writ
         return lab.atsfs("ticket", here, "--process", first.process.pid).stdout.strip()
 
     tickets = {ticket()}
-    if writer == "a tool":
-        write_with_a_tool(here)
-    else:
-        writing(second or cast.qemu(disk), "B").quit()
+    writing(second or cast.qemu(disk), "B").quit()
     tickets.add(ticket())
     assert not any(is_accepted(lab, here, each) for each in tickets)
     first.quit()

@@ -13,17 +13,17 @@ WRITE = "os.pwrite(f, b'{}' * 4096, 2 * MiB)"
 
 
 @pytest.mark.parametrize("way", [blockdev, drive])
-@pytest.mark.parametrize("writer", ["the same tool", "a guest that boots"])
-def test_who_has_written_beside_a_source_cannot_write_behind_its_paused_target(cast, way, writer):
+@pytest.mark.parametrize("writer", ["an earlier tool", "a guest that boots"])
+def test_a_neighbour_of_a_source_cannot_write_behind_its_paused_target(cast, way, writer):
     lab = cast.lab()
     here, there = images(lab)
-    source = writing(cast.qemu(way(here, locking="off")))
     tool = cast.holder(here)
     assert tool.ask(WRITE.format("B")) == 4096
+    source = writing(cast.qemu(way(here, locking="off")))
     vouch(lab, there, "--from", "h0")
     target = paused_target(cast, way(there, locking="off"))
     assert source.migrates_to(target)
-    if writer == "the same tool":
+    if writer == "an earlier tool":
         assert tool.ask(WRITE.format("C")) == "EBUSY"
     else:
         second = cast.qemu(way(here, locking="off"))
@@ -32,13 +32,13 @@ def test_who_has_written_beside_a_source_cannot_write_behind_its_paused_target(c
     assert not target.qmp("cont") and target.writes("D", MiB) and target.reads("B", 2 * MiB)
 
 
-def test_a_tool_may_write_again_once_the_migration_is_cancelled(cast):
+def test_a_second_guest_may_write_again_once_the_migration_is_cancelled(cast):
     lab = cast.lab()
     here, there = images(lab)
     writing(cast.qemu(blockdev(here, locking="off")))
     vouch(lab, there, "--from", "h0")
     lab.atsfs("handoff", here, "--cancel")
-    assert cast.holder(here).ask(WRITE.format("B")) == 4096
+    assert cast.qemu(blockdev(here, locking="off")).writes("B", 2 * MiB)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

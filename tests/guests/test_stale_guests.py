@@ -1062,7 +1062,7 @@ def early_target(cast, lab, host):
     """A program with -incoming, for which that host has a ticket that is good so far."""
     image = host.mount / "disk"
     guest = cast.qemu(blockdev(image))
-    ticket = lab.atsfs("ticket", image).stdout.strip()
+    ticket = lab.atsfs("ticket", image, "--process", guest.process.pid).stdout.strip()
     guest.quit()
     lab.wait_for_release("disk")
     vouch(lab, image, "--ticket", ticket)

@@ -4,6 +4,7 @@ import json
 import os
 
 import pytest
+from bare_qemu import BareQemu, blockdev
 from cast import comes_true, create
 from machines import VHOST
 from test_fenced_socket_migrations import assert_goes_on, fence, finish, source_and_target, switchover_after_a_fence
@@ -166,7 +167,9 @@ def test_a_write_on_its_own_host_voids_the_save_of_a_paused_guest(fleet, meanwhi
             record.write_text(json.dumps(fields))
         here.start()
     if "write" in meanwhile:
-        write_to(image)
+        assert is_refused(write_to, image)
+        with BareQemu(blockdev(image, locking="off")) as neighbour:
+            assert neighbour.writes("B", 0)
     guest.kill()
     fleet.lab.wait_for_release("disk")
     guest = fleet.launch(there, VHOST, arguments=restore)

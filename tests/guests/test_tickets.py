@@ -306,3 +306,14 @@ def test_two_hosts_share_a_template_that_their_guests_open_for_writing_and_only_
     lab = cast.lab()
     for base in images(lab):
         writing(start(base))
+
+
+def test_no_ticket_is_printed_for_a_guest_that_has_not_given_its_disk_up(cast):
+    """As after QEMU's background-snapshot, which the daemon cannot tell from no save at all."""
+    lab = cast.lab(hosts=1)
+    here, = images(lab)
+    guest = writing(cast.qemu(blockdev(here)))
+    assert "background-snapshot" in lab.atsfs("ticket", here, check=False).stderr
+    running = lab.atsfs("ticket", here, "--process", guest.process.pid).stdout
+    save(guest, lab.directory / "saved")
+    assert lab.atsfs("ticket", here).stdout == running

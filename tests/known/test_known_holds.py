@@ -11,15 +11,7 @@ from test_tickets import save, settled
 from test_what_guests_keep import is_refused, overlay, overlay_on, restored, write_to
 
 from known_issues import expect, known_issue
-from mounted import MiB, run
-
-
-@known_issue("the daemon can read only the headers of overlays on its own volume")
-def test_an_overlay_elsewhere_does_not_start_on_a_running_guests_disk(cast, tmp_path):
-    here, there = images(cast.lab())
-    writing(cast.qemu(blockdev(here)))
-    run("qemu-img", "create", "-u", "-f", "qcow2", "-b", there, "-F", "raw", tmp_path / "top", "1G", timeout=120)
-    expect(cast.qemu(overlay(tmp_path / "top", "off")).status() == "ended", "it has started")
+from mounted import MiB
 
 
 @known_issue("a guest that has arrived paused has no lease")

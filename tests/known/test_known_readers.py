@@ -34,6 +34,7 @@ def test_a_migrated_guest_with_no_locks_reads_on_from_a_file_that_a_peer_writes(
 
     writer = cast.holder(home.mount / "medium").do("os.write(f, b'b' * MiB); os.fsync(f)")
     source = cast.qemu(disk(home))  # beside a writer, so that the daemon does not lock the file for it
+    assert not source.reads("b", 4096)
     writer.do("os.close(f)")
     lab.wait_for_release("medium", 120)
     guest = cast.target(disk(peer))

@@ -66,7 +66,8 @@ def test_a_ticket_restores_one_guest_once(stage, command):
     stage.lab.atsfs(*arguments)
     first, second = stage.load(path), stage.load(path)
     assert not runs(second) and runs(first)
-    assert stage.lab.json("ticket", stage.there)["process"] == first.process.pid
+    assert f"process {first.process.pid} has not given" in stage.complaint("ticket", stage.there)
+    assert stage.lab.json("ticket", stage.there, "--process", first.process.pid)["process"] == first.process.pid
     first.quit()
     assert "has changed since" in stage.complaint(*arguments)
 

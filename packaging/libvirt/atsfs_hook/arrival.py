@@ -178,7 +178,7 @@ def prepare(name: str, domain: Element) -> None:
                 sys.exit(objection)
             leave_note(name, objection=objection)
     if note.get("mark"):
-        leave_note(name, **take_note(name), mark=note["mark"])
+        leave_note(name, **take_note(name), mark=note["mark"], is_restored=note["event"] == "restore")
 
 
 def check_started(name: str, xml: bytes, process: Process | None) -> None:
@@ -187,7 +187,8 @@ def check_started(name: str, xml: bytes, process: Process | None) -> None:
     note = take_note(name)
     objection = note.get("objection")
     if process and not objection and "mark" in note:
-        objection = objection_to_bases(ElementTree.fromstring(xml), Mark(**note["mark"]), process)
+        objection = objection_to_bases(ElementTree.fromstring(xml), Mark(**note["mark"]), process,
+                                       note.get("is_restored", False))
     if process and note.get("unchecked"):
         objection = objection_to_revert(name, process, note["unchecked"])
     if objection and (not process or process.is_incoming()):

@@ -1,7 +1,7 @@
-"""Refuses memory that is older than a backing file, on a volume where no ticket can speak for it.
+"""Refuses memory that is older than a backing file. The mark says who wrote each base last.
 
-A guest is resumed with all its files of a volume or with none. So a good ticket for one vouches for
-the bases there. Beneath an overlay on other storage, the mark says instead who wrote each base last.
+A guest is resumed with all its files of a volume or with none. So in a migration, a good ticket for
+one vouches for the bases there. Nothing keeps writers off those of a saved guest.
 """
 
 from xml.etree.ElementTree import Element
@@ -42,11 +42,11 @@ def objection_to(path: str, answer: dict, mark: Mark) -> str:
     return "" if seen == str(present.get("written_in", seen)) else f"{path}: it has changed since this guest had it"
 
 
-def objection_to_bases(domain: Element, mark: Mark, process: Process) -> str:
+def objection_to_bases(domain: Element, mark: Mark, process: Process, is_restored: bool) -> str:
     """libvirt names the bases that it has found by itself only once QEMU has started."""
     if not (paths := backing_files(domain)):
         return ""
-    vouched_for = {can_migrate(image)["volume"] for image in written_images(domain).values()}
+    vouched_for = {can_migrate(image)["volume"] for image in written_images(domain).values() if not is_restored}
     for path in paths:
         answer = can_migrate(path, "--from-any")
         if answer["volume"] is None:

@@ -1,10 +1,12 @@
 #include <pwd.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include "cli/command.h"
 #include "cli/snapshot_calls.h"
 #include "cli/voucher_options.h"
 #include "export/export_record.h"
+#include "export/raw_note.h"
 #include "machine/file_mount.h"
 #include "machine/mount_table.h"
 
@@ -17,6 +19,7 @@ struct Options {
   vhost::ExportOptions served{.wait = Duration::min()};
   std::string socket, file, owner;
   VoucherOptions voucher;
+  bool is_raw = false;
 };
 
 // The daemon would wait for itself.
@@ -67,6 +70,9 @@ Result<int> run(Options options) {
     served.owner = {user->pw_uid, user->pw_gid};
   }
 
+  if (options.is_raw && setxattr(served.image.c_str(), vhost::raw_attribute, "1", 1, 0) != 0)
+    return fail_with_errno(Code::io, "cannot note that {} is raw", served.image);
+
   Json request = to_json(served);
   request["command"] = "export";
   if (options.voucher.is_given()) TRY(options.voucher.give(served.image));
@@ -91,6 +97,9 @@ Action define(CLI::App& app) {
   app.add_option("--socket", options->socket, "Serve it, if it is raw, over vhost-user-blk here")
       ->type_name("PATH")
       ->excludes(file);
+  app.add_flag("--raw", options->is_raw,
+               "Note for good that the image is raw, although it begins like another format")
+      ->needs("--socket");
   app.add_option("--owner", options->owner,
                  "The one user who may connect, or open the file (the daemon's; for a file, as the "
                  "image allows)")

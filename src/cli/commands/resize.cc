@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/file_holds.h"
 #include "cli/snapshot_calls.h"
+#include "layout/containers.h"
 #include "machine/control.h"
 
 namespace atsfs::cli {
@@ -12,40 +13,25 @@ struct Options {
   std::string image, size;
 };
 
-struct Signature {
-  std::string_view format, magic;
-  std::streamoff offset = 0;  // from the end, if it is negative
-};
-
-// These keep their disk's size inside them.
-constexpr Signature signatures[] = {{"qcow2", "QFI\xfb"},
-                                    {"QED", {"QED\0", 4}},
-                                    {"VMDK", "KDMV"},
-                                    {"VMDK", "COWD"},
-                                    {"VMDK", "# Disk DescriptorFile"},
-                                    {"VHDX", "vhdxfile"},
-                                    {"VHD", "conectix"},
-                                    {"VHD", "conectix", -512},
-                                    {"VDI", "\x7f\x10\xda\xbe", 64},
-                                    {"Parallels", "WithoutFreeSpace"},
-                                    {"Parallels", "WithouFreSpacExt"}};
-
 // Only a new opening is sure to know of a growth that another host's writer has made.
 Result<uint64_t> size_of_raw_image(const std::string& image) {
   std::ifstream file(image, std::ios::binary | std::ios::ate);
   const std::streamoff size = file.tellg();
-  for (const auto& [format, magic, offset] : signatures) {
-    const std::streamoff begin = offset < 0 ? size + offset : offset;
-    if (begin < 0 || begin + std::ssize(magic) > size) continue;
-    std::string found(magic.size(), '\0');
-    if (file.seekg(begin).read(found.data(), std::ssize(found)) && found == magic) {
-      return fail(Code::invalid,
-                  "{} is {}; use `virsh blockresize` while its guest runs, or `qemu-img resize`",
-                  image, format);
-    }
-  }
+  auto container_at = [&](std::streamoff offset) {
+    std::array<char, sector_bytes> sector{};
+    file.seekg(offset).read(sector.data(), std::min(std::ssize(sector), size - offset));
+    const iovec bytes{sector.data(), sector.size()};
+    return container_beginning_with({&bytes, 1});
+  };
+  std::string_view format = container_at(0);
+  // A VHD of fixed size has only a footer.
+  const std::streamoff footer = size - std::streamoff{sector_bytes};
+  if (format.empty() && footer > 0 && container_at(footer) == "VHD") format = "VHD";
   if (!file) return fail_with_errno(Code::io, "cannot read {}", image);
-  return size;
+  if (format.empty()) return size;
+  return fail(Code::invalid,
+              "{} is {}; use `virsh blockresize` while its guest runs, or `qemu-img resize`", image,
+              format);
 }
 
 // The daemon is given the whole size, so that a request that is repeated adds nothing.

@@ -79,6 +79,13 @@ Result<int> run(const Options& options) {
     return fail(Code::not_found, "process {} has not held {} yet. Let its guest run first", process,
                 options.image);
   }
+  if (!options.process && guest.value("is_unsaved", false)) {
+    return fail(
+        Code::busy,
+        "process {} has not given {} up, so its ticket would outlast its later writes. Save "
+        "it first, without QEMU's background-snapshot. For a migration, add --process",
+        process, options.image);
+  }
   return print(options, *ticket, process);
 }
 

@@ -336,14 +336,17 @@ SCENARIO(a_source_that_never_wrote_stays_out_once_its_target_has) {
     CheckedFile &source = boot_without_a_write(stage), &target = start_target(stage);
     stage.cluster.run_for(90s);
     stage.populate(target, 0, 1);
+    CheckedFile* returned = nullptr;
     if (comes_back) {
       name(stage, 1, source, "h0");
       require_refused(stage, source, "on a named host, an old source's");
       stage.must(target.write(0, page_bytes), "P4");
-      stage.populate(start_target(stage, 0, 1), 0, 1);
+      returned = &start_target(stage, 0, 1);
+      stage.populate(*returned, 0, 1);
     }
     stage.close(target);
     require_refused(stage, source, "a source's");
+    if (returned) stage.close(*returned);
     stage.populate(start_qemu(stage, 0), 0, 1);
     stage.finish();
   }
