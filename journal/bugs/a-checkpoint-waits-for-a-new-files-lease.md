@@ -13,4 +13,4 @@ A real journal has one page for each 256 MiB of the volume, up to 8,192.
 
 **Fix.** None was tried. `Lease::record_root` already goes on if the lease stays damaged, so perhaps it need not wait. Whether a replay can do without `has_root` was not looked at.
 
-**Test.** `test_a_new_files_destroyed_lease_holds_up_no_other_image` is expected to fail. It was not shown on real processes.
+**Test.** Seed 1172307069 shows it in a5c2054a. It is another run now. It was not shown on real processes.

@@ -12,4 +12,4 @@ The 30 s that `PathSet::head_start_of_login` gives a login after a reset count f
 
 **Fix.** None was tried. That blame is what lets [a host give up a dead port between others' resets](dead-port-between-resets.md), so it cannot simply go.
 
-**Test.** `test_a_reset_that_cuts_a_login_short_leads_to_no_other` is expected to fail. It was not shown on real processes.
+**Test.** Seed 3300458 shows it in a5c2054a. It is another run now. It was not shown on real processes.

@@ -11,4 +11,4 @@ h1 was waiting at the reset board by then, and `shut_out_the_owners` does not as
 
 **Fix.** None was tried. A takeover's reset [asks again first](reset-with-no-cause.md), and this one could look at its drafts.
 
-**Test.** `test_two_menders_of_the_slots_reset_the_lun_once` is expected to fail. It was not shown on real processes.
+**Test.** Seed 199301546 shows it in a5c2054a. It is another run now. It was not shown on real processes.

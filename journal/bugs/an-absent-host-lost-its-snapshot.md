@@ -12,8 +12,8 @@
 
 **Fix.** The guest is saved with the hold, in version 20 of the saved state. The mender reads the table too. In the table, records of hosts that have come back or are forgotten give way first.
 
-**What remains.** With more than 56 hosts absent at once, and none forgotten, a record is still lost. The resume then refuses. To keep every hold whose life is unknown was not tried: no command could end one, so the snapshot could never be deleted.
+With more than 56 hosts absent at once a record was still lost. Now a joiner that finds the table full reads the lock records, and no record gives way whose life may hold a snapshot. If its slot's last life holds one too, the mount is refused until some host is forgotten. [The decision](../names-and-mending.md) has the alternatives.
 
-**Cost.** A joiner reads a full table up to twice more. D353 now covers the hosts in that table too.
+**Cost.** A joiner reads a full table up to four times more, and the lock records: at most 32 MiB. D353 now covers the hosts in that table too.
 
-**Test.** `test_a_restarted_daemon_resumes_no_guest_whose_snapshot_is_gone`, `test_a_mended_lock_record_keeps_the_snapshot_of_a_host_that_is_long_away`, and the two scenarios `an_absent_host_is_remembered_*`, of which one is still expected to fail.
+**Test.** `test_a_restarted_daemon_resumes_no_guest_whose_snapshot_is_gone`, `test_a_mended_lock_record_keeps_the_snapshot_of_a_host_that_is_long_away`, the two scenarios `an_absent_host_is_remembered_*`, and `a_mount_is_refused_before_an_absent_host_loses_its_snapshot`.

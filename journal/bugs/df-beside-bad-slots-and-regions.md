@@ -12,8 +12,11 @@
 
 The second made `statfs` fail. An independent test found that libvirt then stops the pool and refuses migrations.
 
-**What remains.** The same test found that a host which joins after the slots are mended and swept still gives the old sum, until the recount. That took 4 s beside the mender, and lasted until a repair after the mender's restart. To look at the regions at every mount after a mending was not tried.
+The third still guessed: a slot "seemed newly mended" until it was swept. A host that joined after that gave the old sum, for 4 s beside the mender, and until a repair after the mender's restart.
 
-**Cost.** One more read of the table of regions by each host after slots are mended. A host that remembers the damaged slots gives no size either, although its sum may be right.
+**The last fix** writes the fact down. A mender that cannot count makes the slots add up to -2^40, in the same writes that mend them. Every host and `status` then go by the regions, or give no figure, and every host recounts until the sum is right.
+A flag in the slot would be dropped by the next life of an ed8c2640 daemon, and one in the root's lease would cost each mount a read and need a rule for clearing it. The share is carried by all, and the recount clears it.
 
-**Test.** `df_is_right_or_unknown_beside_destroyed_slots_and_regions`, `test_df_and_status_give_no_figure_while_a_slot_and_a_region_are_both_bad`, `test_statfs_does_not_fail_while_the_used_space_is_unknown`. `test_df_is_right_or_unknown_on_a_host_that_mounts_between_the_mending_of_slots_and_regions` is expected to fail.
+**Cost.** Until the recount, a host that still runs ed8c2640 shows no space as used.
+
+**Test.** `df_is_right_or_unknown_beside_destroyed_slots_and_regions`, `test_df_and_status_give_no_figure_while_a_slot_and_a_region_are_both_bad`, `test_statfs_does_not_fail_while_the_used_space_is_unknown`, `df_is_right_or_unknown_on_a_host_that_mounts_between_two_mendings` and `test_df_is_right_or_unknown_on_a_host_that_mounts_between_the_mending_of_slots_and_regions`.

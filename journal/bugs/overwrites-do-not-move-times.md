@@ -10,7 +10,7 @@ crash or a restart that time stayed for good. `rsync -a` exited with 0 and kept 
 
 **Fix.** Once a second a writer puts it in the inode, which needs no flush, as a checkpoint of the root would. The sweep after a
 takeover, and whoever next holds a dead writer's file, move the time on to now, unless the latest time [was set](set-time-is-undone.md).
-Only the daemon does this (`MountOptions::records_times`); the simulation does not.
+The simulation does this too, [since later](../names-and-mending.md).
 
 A write that follows a set time is [a bug of its own](write-hides-under-a-set-time.md).
 

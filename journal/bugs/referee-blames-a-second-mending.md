@@ -11,4 +11,4 @@ A false alarm of the simulation. Open: D443.
 
 **Fix.** None was tried. To add every such fault would loosen the allowance of takeovers too, which share the list.
 
-**Test.** `test_the_referee_allows_a_reset_after_a_mending_that_a_read_error_ended` is expected to fail.
+**Test.** Seed 1172305422 shows it in a5c2054a. It is another run now.

@@ -1,6 +1,6 @@
 # The simulation stuck a heartbeat's flush, and then held the takeover to P5
 
-A false alarm of the simulation. Open: D445.
+A false alarm of the simulation. Fixed.
 
 **Found by.** Seed 1090306089, in [a campaign of new seeds](../reviews/seeds-of-f763fdf3.md).
 
@@ -10,6 +10,6 @@ A false alarm of the simulation. Open: D445.
 This one had it, yet its hosts flushed after every change. By reading, it was a `terse` array, which has no page that would tell them.
 The host gave the command up after 120 s, as it does any forgotten one, and ended the takeover 0.1 s later.
 
-**Fix.** None was tried. The tripwire should spare flushes on a `terse` array too.
+**Fix.** The tripwire spares flushes on a `terse` array too.
 
-**Test.** `test_the_simulation_sticks_no_flush_that_a_heartbeat_waits_for` is expected to fail.
+**Test.** None is kept, since that seed is another run now.

@@ -9,21 +9,19 @@
 namespace atsfs::check {
 namespace {
 
-Task<Result<Reader>> open_volume(Runtime& runtime, Device& device, bool uses_the_note) {
+Task<Result<Reader>> open_volume(Runtime& runtime, Device& device) {
   CO_ASSIGN(const Reader reader, co_await Reader::open(runtime, device));
-  if (!uses_the_note) co_return reader;
   co_return co_await reader.with_noted_settings();
 }
 
 // Each look opens the volume afresh, because it may have grown.
-Task<Result<Findings>> check_records(Runtime& runtime, Device& device, Report& report,
-                                     bool uses_the_note) {
-  CO_ASSIGN(Reader reader, co_await open_volume(runtime, device, uses_the_note));
+Task<Result<Findings>> check_records(Runtime& runtime, Device& device, Report& report) {
+  CO_ASSIGN(Reader reader, co_await open_volume(runtime, device));
   CO_ASSIGN(const Findings first, co_await look_at_records(reader, report));
   const bool needs_a_second_look = !first.empty() && guard("check_looks_twice");
   if (!needs_a_second_look) co_return first;
 
-  CO_ASSIGN(reader, co_await open_volume(runtime, device, uses_the_note));
+  CO_ASSIGN(reader, co_await open_volume(runtime, device));
   CO_ASSIGN(Findings second, co_await look_at_records(reader, report));
   second.keep_those_also_in(first);
   co_return second;
@@ -47,12 +45,10 @@ bool Report::is_consistent() const {
   return std::ranges::all_of(findings, is_warning, &Finding::problem);
 }
 
-Task<Result<Report>> check_volume(Runtime& runtime, Device& device, Progress progress,
-                                  bool uses_the_settings_note) {
+Task<Result<Report>> check_volume(Runtime& runtime, Device& device, Progress progress) {
   Report report;
   if (progress) progress("names", 0, 1);
-  CO_ASSIGN(Findings findings,
-            co_await check_records(runtime, device, report, uses_the_settings_note));
+  CO_ASSIGN(Findings findings, co_await check_records(runtime, device, report));
   CO_ASSIGN(const SpaceLook space, co_await check_space(runtime, device, progress));
   findings.merge(space.about_blocks);
   findings.merge(space.findings);

@@ -44,7 +44,6 @@ struct Report {
 using Progress = std::function<void(std::string_view stage, uint64_t done, uint64_t total)>;
 
 // `device` may read the LUN. It fails only if there is no volume to check, or the device is lost.
-Task<Result<Report>> check_volume(Runtime& runtime, Device& device, Progress progress = {},
-                                  bool uses_the_settings_note = false);
+Task<Result<Report>> check_volume(Runtime& runtime, Device& device, Progress progress = {});
 
 }  // namespace atsfs::check

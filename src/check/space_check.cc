@@ -171,7 +171,9 @@ class SpaceCheck {
     if (reported == marked) return;
     look_.findings.add({Problem::wrong_counter, geometry_.slot_table.value, reported - marked},
                        "the hosts' slots count {} used blocks and the regions mark {}",
-                       int64_t(reported), marked);
+                       is_uncounted(int64_t(reported)) ? "an unknown number of"
+                                                       : std::to_string(int64_t(reported)),
+                       marked);
   }
 
   const Reader& reader_;

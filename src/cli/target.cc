@@ -7,6 +7,7 @@
 #include <asio/signal_set.hpp>
 #include <functional>
 
+#include "claim/host_session.h"
 #include "cli/daemons_device.h"
 #include "daemon/key_owners.h"
 #include "daemon/rejoiner.h"
@@ -59,6 +60,20 @@ Task<Result<int>> register_and_run(const ObserverWork& work, Runtime& runtime, D
   signals.cancel();
   (void)co_await cleanup->join();
   (void)co_await device.unregister_key();
+  co_return result;
+}
+
+Task<Result<int>> run_with_no_slot(SessionWork work, Runtime& runtime, Device& device) {
+  const Key key = make_key(KeyKind::observer, runtime.random());
+  CO_ASSIGN(const bool is_registered, co_await register_if_reserved(device, key));
+  const Result<VolumeDescription> volume = co_await read_description(device);
+  Result<int> result;
+  if (volume) {
+    HostSession session(runtime, device, *volume);
+    result = co_await work(session);
+  }
+  if (is_registered) (void)co_await device.unregister_key();
+  CO_TRY(volume);
   co_return result;
 }
 
@@ -160,6 +175,10 @@ Result<int> observe(const Target& target, const ObserverWork& work) {
     if (auto served = observe_through(mount.mountpoint, work)) return *served;
   }
   return result;
+}
+
+Result<int> with_no_slot(const std::string& url, const SessionWork& work) {
+  return with_device(url, std::bind_front(run_with_no_slot, work));
 }
 
 Result<int> as_member(const std::string& url, const MemberWork& work, MountOptions options) {

@@ -10,6 +10,10 @@
 #include "machine/control.h"
 #include "volume/volume.h"
 
+namespace atsfs {
+class HostSession;
+}
+
 namespace atsfs::cli {
 
 struct Target {
@@ -45,6 +49,10 @@ Task<Status> register_if_possible(Device& device, Key key);
 
 // Like observe(), but the Device has no key.
 Result<int> with_device(const std::string& url, const ObserverWork& work);
+
+// For a change that a slot would stand in the way of, or that is needed to get one.
+using SessionWork = std::function<Task<Result<int>>(HostSession&)>;
+Result<int> with_no_slot(const std::string& url, const SessionWork& work);
 
 // Runs `work` as a host of its own that joins for just that long.
 using MemberWork = std::function<Task<Result<int>>(Volume&)>;

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <bitset>
+#include <set>
 
 #include "claim/claim.h"
 #include "claim/damage_watch.h"
 #include "claim/fencing.h"
 #include "layout/former_hosts.h"
+#include "layout/locks.h"
 
 namespace atsfs {
 namespace {
@@ -50,17 +52,62 @@ bool has_returned(const SlotRecord& record, uint64_t beats, const Bytes& table,
          pages_where(table, [&](auto bytes) { return is_later(slot_in(bytes)); }).any();
 }
 
-// The record of a host that is still away keeps its guests' snapshots, so it gives way last.
+// The numbers of the ended lives that have a snapshot's lock. The table does not know their slots.
+struct Holders {
+  std::set<uint32_t> numbers;
+  bool are_unknown = false;  // a lock record is damaged
+};
+
+Task<Result<Holders>> find_holders(HostSession& session, std::span<const Peer> peers) {
+  constexpr uint32_t files_per_read = 2048;
+  const Geometry& geometry = session.geometry();
+  Holders holders;
+  for (uint32_t first = 0; first < geometry.files; first += files_per_read) {
+    const uint32_t count = std::min(files_per_read, geometry.files - first);
+    CO_ASSIGN(const Bytes table,
+              co_await session.read_table(geometry.directory({first}), count, Lane::metadata));
+    for (uint32_t step = 0; step < count; ++step) {
+      const auto locks =
+          decode<LockRecord>(sector_at(table, step), geometry, geometry.directory({first + step}));
+      holders.are_unknown |= !locks;
+      if (!locks) continue;
+      for (const Incarnation life : locks->record.hosts_with(snapshot_bytes)) {
+        if (peers.empty() || peers[life.slot.value].shows_ended(life))
+          holders.numbers.insert(life.number);
+      }
+    }
+  }
+  co_return holders;
+}
+
+// The record of a host that is still away lets its guests resume, so it gives way last.
 enum class Room { if_blank, if_spare, if_settled, if_returned, if_free, at_any_cost };
+
+// What shows which records may give way.
+struct Evidence {
+  std::span<const Peer> peers;
+  Holders holders{.are_unknown = true};  // only a table that is full is worth reading them for
+
+  // Such a record never gives way.
+  bool keeps_a_snapshot(const SlotRecord& record, const Bytes& table) const {
+    return record.state == SlotState::recovered && !record.name.empty() &&
+           (holders.are_unknown || holders.numbers.contains(record.number)) &&
+           !has_returned(record, beats_to_lock_anew, table, peers) &&
+           guard("record_that_keeps_a_snapshot_stays");
+  }
+};
 
 // Whether two pages have the record afterwards. `table` may be out of date.
 Task<Result<bool>> store(HostSession& session, const Bytes& table, SlotRecord record, Room room,
-                         std::span<const Peer> peers = {}) {
+                         Evidence evidence = {}) {
   auto gives_way = [&](const SlotRecord& old) {
-    if (room == Room::at_any_cost || is_spare(old)) return true;
-    if (room == Room::if_spare || may_have_left_a_name(old)) return false;
-    if (room != Room::if_settled && room != Room::if_returned) return true;
-    return has_returned(old, room == Room::if_settled ? beats_to_lock_anew : 0, table, peers) ||
+    if (is_spare(old)) return true;
+    if (room <= Room::if_spare || evidence.keeps_a_snapshot(old, table)) return false;
+    if (room == Room::at_any_cost) return !is_lost(old) || is_lost(record);
+    if (may_have_left_a_name(old)) return false;
+    return room == Room::if_free ||
+           has_returned(old, room == Room::if_settled ? beats_to_lock_anew : 0, table,
+                        evidence.peers) ||
            !guard("absent_hosts_record_gives_way_last");
   };
   Pages have_it =
@@ -72,8 +119,7 @@ Task<Result<bool>> store(HostSession& session, const Bytes& table, SlotRecord re
     const auto there = sector_at(table, index);
     if (room == Room::if_blank && !is_all_zeros(there)) continue;
     if (room == Room::if_spare && (!is_spare(slot_in(there)) || is_garbled_slot(there))) continue;
-    if ((room == Room::if_settled || room == Room::if_returned) && !gives_way(slot_in(there)))
-      continue;
+    if (!gives_way(slot_in(there))) continue;
     // ed8c2640 cannot replace what an earlier volume has left, so half is kept for it.
     if (record.state == SlotState::left && index % 2 == 0) continue;
     if (slot_in(there).state == SlotState::left &&
@@ -96,25 +142,44 @@ Task<Result<bool>> store(HostSession& session, const Bytes& table, SlotRecord re
   co_return have_it.count() >= copies;
 }
 
+std::unexpected<Error> has_no_room() {
+  return fail(Code::no_space,
+              "too many hosts that were taken over are still away, and may have snapshots in use; "
+              "run 'atsfs host forget' for those that will not return");
+}
+
 // It speaks for the records that it replaces too.
-Task<Status> note_loss(HostSession& session, const Bytes& table, Incarnation newest) {
+Task<Status> note_loss(HostSession& session, const Bytes& table, Incarnation newest,
+                       const Evidence& evidence) {
   CO_ASSIGN(const bool is_stored,
-            co_await store(session, table, loss_up_to(newest), Room::at_any_cost));
+            co_await store(session, table, loss_up_to(newest), Room::at_any_cost, evidence));
   if (is_stored) co_return ok();
+  if (pages_where(table, is_unreadable).none()) co_return has_no_room();
   co_return fail(Code::io, "cannot write the table of former hosts; check the array");
 }
 
 // `next` is the life that will replace the record in its slot.
 Task<Status> remember(HostSession& session, SlotRecord record, Incarnation next,
                       std::vector<Peer> peers = {}) {
+  Evidence evidence{peers};
   Bytes table;
-  for (const Room room : {Room::if_spare, Room::if_settled, Room::if_returned, Room::if_free}) {
+  bool keeps_a_snapshot = false;
+  for (const Room room :
+       {Room::if_spare, Room::if_settled, Room::if_returned, Room::if_free, Room::at_any_cost}) {
+    if (room == Room::if_returned) {
+      CO_ASSIGN(evidence.holders, co_await find_holders(session, peers));
+      keeps_a_snapshot = !peers.empty() && evidence.keeps_a_snapshot(record, table);
+    }
+    if (room == Room::if_free && !keeps_a_snapshot && !may_have_left_a_name(record)) co_return ok();
+    if (room == Room::at_any_cost) {
+      CO_TRY(co_await note_loss(session, table, next, evidence));
+      if (!keeps_a_snapshot) co_return ok();
+    }
     CO_ASSIGN(table, co_await read_the_table(session));
-    CO_ASSIGN(const bool is_stored, co_await store(session, table, record, room, peers));
+    CO_ASSIGN(const bool is_stored, co_await store(session, table, record, room, evidence));
     if (is_stored) co_return ok();
   }
-  if (!may_have_left_a_name(record)) co_return ok();
-  co_return co_await note_loss(session, table, next);
+  co_return has_no_room();
 }
 
 // Its guests can then be resumed although its event is lost. Nothing waits for a failure here.
@@ -138,7 +203,11 @@ Task<> remember_unmount(HostSession& session, SlotRecord record) {
 Task<Status> mend(HostSession& session, Bytes& table) {
   const Pages bad = pages_where(table, is_unreadable);
   const Pages damaged = bad | pages_where(table, is_garbled_slot);
-  if (damaged.count() >= copies) CO_TRY(co_await note_loss(session, table, session.self()));
+  if (damaged.count() >= copies) {
+    Evidence evidence;
+    CO_ASSIGN(evidence.holders, co_await find_holders(session, {}));
+    CO_TRY(co_await note_loss(session, table, session.self(), evidence));
+  }
   for (uint64_t index = 0; index < former_hosts; ++index) {
     if (bad[index / page_sectors] || !is_garbled_slot(sector_at(table, index))) continue;
     SectorBytes garbage;

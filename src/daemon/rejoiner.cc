@@ -28,7 +28,6 @@ Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyK
       device_options_(std::move(device)),
       mount_options_(std::move(mount)),
       stop_requested_(loop) {
-  mount_options_.uses_the_settings_note = true;
   device_options_.role = role;
   device_options_.host_name = mount_options_.host_name;
   device_options_.machine_id = mount_options_.machine_id;

@@ -215,7 +215,7 @@ Task<Result<Tidied>> Turn::commit_frees(std::span<const JournalRecord> frees) {
 // time that was set, so that no later sweep does it again.
 Task<Status> move_time_on(ImageContext& context, const FileRecords& records, const RootPage& root) {
   const InodeRecord& seen = records.inode;
-  const bool is_due = context.records_times && records.is_linked() && root.unclean &&
+  const bool is_due = records.is_linked() && root.unclean &&
                       context.registry.has_ended(records.lease.writer) &&
                       !seen.has_a_set_time(root.written_at);
   if (!is_due) co_return ok();

@@ -65,6 +65,17 @@ struct LockRecord {
   std::vector<LockEntry> entries;
   std::vector<Incarnation> hosts;  // in the order in which waiters are served
 
+  std::vector<Incarnation> hosts_with(ByteRange bytes) const {
+    std::vector<Incarnation> found;
+    for (const LockEntry& entry : entries) {
+      if (entry.waiting || !entry.lock.range.overlaps(bytes)) continue;
+      for (size_t position = 0; position < hosts.size(); ++position) {
+        if (entry.has(position)) found.push_back(hosts[position]);
+      }
+    }
+    return found;
+  }
+
   static void fields(auto& codec, auto& self) { codec(self.generation, self.entries, self.hosts); }
   bool is_valid(const Geometry& geometry) const {
     auto is_host = [&](Incarnation host) {

@@ -47,6 +47,13 @@ struct MendingAnswer {
   }
 };
 
+// A mender that cannot count the used space makes the slots' shares add up to this, which no volume
+// could use. So the sum itself says that it is unknown, to every host, until a recount corrects it.
+inline constexpr int64_t uncounted_blocks = -(int64_t(1) << 40);
+constexpr bool is_uncounted(int64_t blocks) {
+  return blocks < uncounted_blocks / 2 || blocks > -uncounted_blocks / 2;
+}
+
 // What a host announces with each heartbeat.
 struct Bulletin {
   // Replay starts here. It may be overwritten only below the value that is on the disk.

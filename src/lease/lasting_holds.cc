@@ -38,24 +38,13 @@ bool may_have_lost_a_record(const Bytes& table) {
   return pages.size() > 1;
 }
 
-std::vector<Incarnation> hosts_with(ByteRange byte, const LockRecord& record) {
-  std::vector<Incarnation> hosts;
-  for (const LockEntry& entry : record.entries) {
-    if (entry.waiting || !entry.lock.range.overlaps(byte)) continue;
-    for (size_t position = 0; position < record.hosts.size(); ++position) {
-      if (entry.has(position)) hosts.push_back(record.hosts[position]);
-    }
-  }
-  return hosts;
-}
-
 Task<Result<std::string>> look_for_host_with(ByteRange byte, LeaseContext& context, FileId file,
                                              Incarnation except) {
   Claim<LockRecord> locks(context.session, context.geometry().directory(file.index));
   CO_TRY(co_await locks.load());
   if (locks.record().generation != file.generation) co_return std::string();
   Registry& registry = context.registry;
-  for (const Incarnation host : hosts_with(byte, locks.record())) {
+  for (const Incarnation host : locks->hosts_with(byte)) {
     if (host == except) continue;
     if (host == context.session.self()) co_return registry.peer(host.slot).record.name;
     CO_TRY(co_await registry.refresh(host));
@@ -80,7 +69,7 @@ Task<Status> EndedLives::look_up(HostSession& session, LockRecord record) {
   const Geometry& geometry = session.geometry();
   decltype(displaced_) found;
   Bytes table;
-  for (const Incarnation life : hosts_with(snapshot_bytes, record)) {
+  for (const Incarnation life : record.hosts_with(snapshot_bytes)) {
     if (registry_.peer(life.slot).record.number <= life.number || found.contains(life)) continue;
     std::optional<SlotRecord>& its = found[life];
     if (displaced_.contains(life) && !displaced_.at(life)) continue;

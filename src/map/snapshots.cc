@@ -316,7 +316,6 @@ Task<Result<StoredTable>> read_stored_table(HostSession& session, FileId file) {
 }
 
 Task<Status> check_loses_no_snapshot(ImageContext& context, FileId file) {
-  if (!context.keeps_snapshots) co_return ok();
   const Result<SnapshotTable> table = co_await read_snapshot_table(context.session, file);
   if (failed_with(table, Code::damaged) || failed_with(table, Code::stale)) co_return ok();
   CO_TRY(table);

@@ -12,6 +12,7 @@
 #include "mend/map_mirrors.h"
 #include "mend/recount.h"
 #include "mend/signs_of_life.h"
+#include "mend/used_space.h"
 
 namespace atsfs::mend {
 namespace {
@@ -332,6 +333,7 @@ Task<Status> Mender::mend_maps(Maps which, std::vector<std::string>& done) {
 Task<> Mender::recount_when_due() {
   auto is_being_fenced = [](const Peer& peer) { return peer.record.state == SlotState::fencing; };
   while (co_await context_.heartbeat.next_tick()) {
+    is_recount_due_ |= is_on() && awaits_a_recount(session_, context_.registry, context_.heartbeat);
     if (!is_recount_due_ || std::ranges::any_of(context_.registry.peers(), is_being_fenced))
       continue;
     is_recount_due_ = false;

@@ -118,8 +118,11 @@ Task<Status> rebuild_slots(Job job) {
     verdicts[slot] = next;
   }
   // If it cannot be counted, the slots matter more, and it is left to recount_used_space().
-  if (!verdicts.empty() && guard("mended_slot_gets_the_lost_share"))
-    (void)co_await restore_lost_share(job.reader, job.context.registry, verdicts);
+  if (!verdicts.empty() && guard("mended_slot_gets_the_lost_share")) {
+    const Status counted = co_await restore_lost_share(job.reader, job.context.registry, verdicts);
+    if (!counted && guard("uncounted_slots_say_so"))
+      mark_as_uncounted(job.context.registry, verdicts);
+  }
   for (const auto& [slot, next] : verdicts) {
     const Sector address = job.geometry().slot(slot);
     const uint64_t version = job.drafts.at<SlotRecord>(address).stamp.version;

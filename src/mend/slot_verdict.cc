@@ -42,9 +42,4 @@ SlotRecord slot_after(const SlotEvidence& evidence) {
   return slot;
 }
 
-bool seems_newly_mended(const SlotRecord& slot) {
-  return (slot.number >= unseen_lives || slot.beats >= unseen_beats) &&
-         (slot.sweep_due || slot.state == SlotState::fencing);
-}
-
 }  // namespace atsfs::mend

@@ -17,7 +17,5 @@ struct SlotEvidence {
 
 // `fencing` if a journal is left to replay, and otherwise free.
 SlotRecord slot_after(const SlotEvidence& evidence);
-// Whether that may be a slot_after() which has not been swept yet.
-bool seems_newly_mended(const SlotRecord& slot);
 
 }  // namespace atsfs::mend

@@ -4,7 +4,7 @@
 #include "check/miscount.h"
 #include "check/reading/journals.h"
 #include "claim/damage_watch.h"
-#include "mend/slot_verdict.h"
+
 #include "space/search.h"
 
 namespace atsfs::mend {
@@ -29,8 +29,15 @@ Task<Result<std::vector<SequencedRecord>>> read_journal(const check::Reader& rea
 }  // namespace
 
 bool UsedSpace::is_in_doubt() const {
-  return !std::ranges::all_of(registry_.peers(), &Peer::intact) &&
-         guard("regions_stand_in_for_slots");
+  return awaits_a_recount(session_, registry_, heartbeat_) ||
+         (!std::ranges::all_of(registry_.peers(), &Peer::intact) &&
+          guard("regions_stand_in_for_slots"));
+}
+
+bool UsedSpace::is_known() const {
+  const bool has_no_figure =
+      at_the_count_.empty() && awaits_a_recount(session_, registry_, heartbeat_);
+  return !bad_region_ && !has_no_figure;
 }
 
 uint64_t UsedSpace::blocks() const {
@@ -51,7 +58,7 @@ uint64_t UsedSpace::blocks() const {
 Task<Status> UsedSpace::count_if_due() {
   if (is_in_doubt()) CO_TRY(co_await registry_.refresh_all());  // it may have been a misread
   if (!is_in_doubt()) {
-    CO_TRY(co_await review_mended_slots());
+    bad_region_.reset();
     at_the_count_.clear();
     co_return ok();
   }
@@ -64,7 +71,7 @@ Task<Status> UsedSpace::count_if_due() {
   if (failed_with(marked, Code::damaged)) CO_TRY(co_await look_for_a_bad_region());
   CO_ASSIGN(counted_, marked);
   at_the_count_ = std::move(before);
-  unknown_.reset();
+  bad_region_.reset();
   co_return ok();
 }
 
@@ -74,46 +81,18 @@ Task<Status> UsedSpace::look_for_a_bad_region() {
   const Geometry& geometry = reader.geometry();
   const check::Reader::SectorVisitor visit = [&](Sector address, std::span<const uint8_t> bytes) {
     if (decode<RegionRecord>(bytes, geometry, address)) return;
-    unknown_ = {address, session_.runtime().now(), unknown_ && unknown_->awaits_a_recount};
+    bad_region_ = address;
   };
   co_return session_.watch(co_await reader.scan(check::all_regions(geometry), visit));
 }
 
 Task<Result<bool>> UsedSpace::is_region_still_bad() {
-  if (!unknown_) co_return false;
-  const Sector region = unknown_->region;
+  if (!bad_region_) co_return false;
+  const Sector region = *bad_region_;
   CO_ASSIGN(const Bytes bytes, co_await session_.read_table(region, 1, Lane::background));
   if (decode<RegionRecord>(bytes, session_.geometry(), region)) co_return false;
   if (DamageWatch* watch = session_.damage_watch()) watch->report(region);
-  unknown_->seen = session_.runtime().now();
   co_return true;
-}
-
-// Beside a bad region their mender could not count either. It corrects them once that is mended.
-Task<Status> UsedSpace::review_mended_slots() {
-  std::set<Incarnation> mended;
-  for (const Peer& peer : registry_.peers()) {
-    if (seems_newly_mended(peer.record)) mended.insert(peer.incarnation());
-  }
-  if (!std::ranges::includes(mended_, mended)) {
-    CO_TRY(co_await look_for_a_bad_region());
-    if (unknown_) unknown_->awaits_a_recount = true;
-  }
-  mended_ = std::move(mended);
-  if (unknown_ && unknown_->awaits_a_recount) {
-    CO_ASSIGN(const bool must_wait, co_await is_region_still_bad());
-    if (must_wait) co_return ok();
-    CO_ASSIGN(const auto reader,
-              co_await check::Reader::open(session_.runtime(), session_.device()));
-    CO_ASSIGN(const auto missing, session_.watch(co_await check::find_miscount(reader)));
-    if (!missing) CO_TRY(co_await look_for_a_bad_region());
-    // On a busy volume the two may never be seen to agree.
-    const bool is_overdue = session_.runtime().now() - unknown_->seen > session_.patience();
-    if (missing != 0 && !is_overdue) co_return ok();
-    CO_TRY(co_await registry_.refresh_all());
-  }
-  unknown_.reset();
-  co_return ok();
 }
 
 Task<Status> restore_lost_share(const check::Reader& reader, Registry& registry,
@@ -150,6 +129,19 @@ Task<Status> restore_lost_share(const check::Reader& reader, Registry& registry,
   first.used += marked - shares;
   first.used_at_tail += marked - shares;
   co_return ok();
+}
+
+void mark_as_uncounted(const Registry& registry, std::map<SlotIndex, SlotRecord>& verdicts) {
+  int64_t missing = uncounted_blocks;
+  for (const Peer& peer : registry.peers())
+    missing -= (verdicts.contains(peer.slot) ? verdicts.at(peer.slot) : peer.record).bulletin.used;
+  Bulletin& first = verdicts.begin()->second.bulletin;
+  first.used += missing;
+  first.used_at_tail += missing;
+}
+
+bool awaits_a_recount(const HostSession& session, const Registry& registry, Heartbeat& heartbeat) {
+  return is_uncounted(sum_of_shares(registry, session.self(), heartbeat.bulletin()));
 }
 
 }  // namespace atsfs::mend

@@ -4,48 +4,42 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "check/reading/reader.h"
 #include "cluster/heartbeat.h"
 
 namespace atsfs::mend {
 
-// What `df` says: the sum of the slots, or while one is damaged a count of the regions.
+// What `df` says: the sum of the slots, or while that is unknown a count of the regions.
 class UsedSpace {
  public:
   UsedSpace(HostSession& session, Registry& registry, Heartbeat& heartbeat)
       : session_(session), registry_(registry), heartbeat_(heartbeat) {}
 
   uint64_t blocks() const;
-  // Not if a region is damaged too, from then until the slots have been counted anew.
-  bool is_known() const { return !unknown_; }
+  bool is_known() const;        // not if a region is damaged too
   Task<Status> count_if_due();  // as the mount ends, and after each tick
 
  private:
-  struct Unknown {
-    Sector region;  // that was found damaged
-    Instant seen;   // when it last was
-    bool awaits_a_recount = false;
-  };
-
   bool is_in_doubt() const;
   Task<Status> look_for_a_bad_region();
   Task<Result<bool>> is_region_still_bad();
-  Task<Status> review_mended_slots();
 
   HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   std::vector<Peer> at_the_count_;  // empty if there is no count
   int64_t counted_ = 0;
-  std::optional<Unknown> unknown_;
-  std::set<Incarnation> mended_;  // at the last review
+  std::optional<Sector> bad_region_;
 };
 
 // Corrects what the damaged slots are to become, so that the sum is right before and after their
 // replays. The first takes up any difference that the running hosts' own changes cannot explain.
 Task<Status> restore_lost_share(const check::Reader& reader, Registry& registry,
                                 std::map<SlotIndex, SlotRecord>& verdicts);
+
+// In its place, if the regions cannot be counted: see uncounted_blocks.
+void mark_as_uncounted(const Registry& registry, std::map<SlotIndex, SlotRecord>& verdicts);
+bool awaits_a_recount(const HostSession& session, const Registry& registry, Heartbeat& heartbeat);
 
 }  // namespace atsfs::mend

@@ -2,7 +2,7 @@
 // changes them from the host that does not hold the image.
 //
 // A file's time of modification is its root's, unless the inode has one that is based on that.
-// With ImageContext::records_times:
+// Peers see the time of a write while its file is open, and a crash does not hide it:
 // - Once a second, a writer puts the time of its latest write in the inode. Unlike a checkpoint,
 //   that flushes nothing.
 // - A time that is set stands for every earlier write. It is refused while another host

@@ -61,7 +61,7 @@ Status check_no_guest_uses_it(Image& image, const Caller& caller) {
 Task<Status> keep_snapshots_away(ImageContext& context, Handle& outgoing) {
   const std::shared_ptr<Content> content = outgoing.image().content();
   outgoing.user().is_removing = guard("removal_and_snapshot_exclude_each_other");
-  if (context.keeps_snapshots && outgoing.user().is_removing) {
+  if (outgoing.user().is_removing) {
     const Semaphore::Permit after_any_that_has_begun =
         co_await content->map()->epochs().take_turn();
   }

@@ -97,7 +97,7 @@ void Filler::note_heartbeat() {
     const Bulletin& bulletin = peer.record.bulletin;
     const int64_t claimed = bulletin.used + int64_t(bulletin.held_blocks);
     const int64_t change = claimed - std::exchange(claimed_by_slot_[peer.slot.value], claimed);
-    if (is_first) continue;
+    if (is_first || is_uncounted(change)) continue;
     taken += std::max<int64_t>(change, 0);
     moved += std::abs(change);
   }

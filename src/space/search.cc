@@ -152,12 +152,17 @@ bool may_space_return(const Registry& registry, Incarnation self) {
   return may_have_orphans || is_space_being_freed(registry, self);
 }
 
-uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own) {
+int64_t sum_of_shares(const Registry& registry, Incarnation self, const Bulletin& own) {
   uint64_t sum = 0;
   for (const Peer& peer : registry.peers()) {
     sum += peer.slot == self.slot ? own.used : peer.record.bulletin.used;
   }
-  return std::max<int64_t>(int64_t(sum), 0);
+  return int64_t(sum);
+}
+
+uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own) {
+  const int64_t sum = sum_of_shares(registry, self, own);
+  return is_uncounted(sum) ? 0 : std::max<int64_t>(sum, 0);
 }
 
 }  // namespace atsfs

@@ -57,6 +57,7 @@ bool is_space_being_freed(const Registry& registry, Incarnation self);
 // That, or one is past its grace: its slot does not tell whether it has deleted files open, which
 // its end would free.
 bool may_space_return(const Registry& registry, Incarnation self);
+int64_t sum_of_shares(const Registry& registry, Incarnation self, const Bulletin& own);
 uint64_t used_blocks(const Registry& registry, Incarnation self, const Bulletin& own);
 
 }  // namespace atsfs

@@ -52,10 +52,7 @@ struct Volume::Parts {
         pool(session, registry, heartbeat, regions, options.pool_blocks, options.reserve_bytes),
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.inherited_files) {
-    context.records_times = options.records_times;
-    context.keeps_snapshots = options.keeps_snapshots;
     context.growth_gate = options.growth_gate;
-    uses_the_settings_note = options.uses_the_settings_note;
     context.check_name =
         std::bind_front(check_keeps_its_name, std::ref(session), std::ref(directories));
   }
@@ -89,12 +86,6 @@ struct Volume::Parts {
   mend::Mender mender{context, images, membership.takeovers()};
   mend::UsedSpace used_space{session, registry, heartbeat};
   Signal never{session.runtime()};
-  bool uses_the_settings_note = false;
-
-  template <typename T>
-  Task<Result<T>> noted(Task<Result<T>> change) {
-    return uses_the_settings_note ? with_a_note(session, std::move(change)) : std::move(change);
-  }
 };
 
 // A token of another history may name any file. It is never woken, so its Image is never used.
@@ -159,7 +150,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
                                      options.last_outline, options.mends, options.converts);
   Status allowed = description ? ok() : fail(description.error());
   if (allowed) allowed = require_features(description->superblock.features, options.known_features);
-  if (allowed && options.uses_the_settings_note && !description->is_from_copy) {
+  if (allowed && !description->is_from_copy) {
     allowed = co_await require_latest_settings(device, description->geometry);
   }
   if (!allowed) (void)co_await device.unregister_key();
@@ -518,23 +509,25 @@ Task<Result<std::vector<std::string>>> Volume::mend() { return parts_->mender.me
 // It raises the version of sector 0, which would hide that this has gone back.
 Task<Result<uint64_t>> Volume::grow() {
   HostSession& session = parts_->session;
-  if (parts_->uses_the_settings_note)
-    CO_TRY(co_await require_latest_settings(session.device(), session.geometry()));
+
+  CO_TRY(co_await require_latest_settings(session.device(), session.geometry()));
   co_return co_await grow_volume(session);
 }
 
 Task<Status> Volume::record_drain_verdict(std::string model, bool drains) {
-  return parts_->noted(atsfs::record_drain_verdict(parts_->session, std::move(model), drains));
+  return with_a_note(parts_->session,
+                     atsfs::record_drain_verdict(parts_->session, std::move(model), drains));
 }
 
 Task<Result<Features>> Volume::switch_on(Features wanted) {
-  return parts_->noted(atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,
-                                        wanted ? wanted : parts_->session.known_features()));
+  return with_a_note(parts_->session,
+                     atsfs::switch_on(parts_->session, parts_->registry, parts_->heartbeat,
+                                      wanted ? wanted : parts_->session.known_features()));
 }
 
 Task<Result<Deadlines>> Volume::change_deadlines(Deadlines asked) {
   CO_ASSIGN(const Deadlines deadlines,
-            co_await parts_->noted(atsfs::change_deadlines(parts_->session, asked)));
+            co_await with_a_note(parts_->session, atsfs::change_deadlines(parts_->session, asked)));
   CO_TRY(co_await parts_->session.reread_superblock());
   co_return deadlines;
 }

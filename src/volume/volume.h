@@ -42,15 +42,9 @@ struct MountOptions {
   std::optional<uint64_t> reserve_bytes = 0;  // to zero ahead for all hosts; nothing chooses
   // The operator has confirmed that no host kept running while the array had no reservation.
   bool restore_reservation = false;
-  // Peers see the time of a write while its file is open, and a crash does not hide it. That takes
-  // a compare-and-write a second for each busy file.
-  bool records_times = false;
   bool fills_its_journal = false;  // unless it is to zero nothing ahead: see redo/ring_filler.h
   bool mends = false;              // see mend/mender.h; only a test leaves damage alone
-  bool uses_the_settings_note = false;  // see claim/settings_note.h; only a simulation does not
-  // A file that has snapshots is neither deleted nor replaced. Only a simulation allows that.
-  bool keeps_snapshots = false;
-  bool converts = false;  // so it may join a volume of an older format: see conversion.h
+  bool converts = false;           // so it may join a volume of an older format: see conversion.h
   // Only a test plays another version.
   std::string version = version_of_this_program();
   Features known_features = Features::of_this_program();

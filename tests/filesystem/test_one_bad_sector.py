@@ -137,3 +137,22 @@ def test_a_command_with_no_slot_writes_no_zeros_with_timed_fencing(make_lab):
     lab.atsfs("upgrade", host.mount, "--stale-window", "6s")
     host.stop()
     lab.atsfs("upgrade", lab.url, "--stale-window", "8s")
+
+
+def test_df_is_right_or_unknown_on_a_host_that_mounts_between_the_mending_of_slots_and_regions(cast):
+    lab = cast.lab(hosts=0, size="4G", stale_window="8s", format_options=["--max-hosts", "16"])
+    host = lab.add_host()
+    (host.mount / "image").write_bytes(b"d" * (24 << 20))
+    before = os.statvfs(host.mount)
+    host.stop()
+    region = lab.json("inspect", lab.url, "region", "0")["records"][0]["sector"]
+    lab.san.fault("medium-error", sectors=f"{region}+8")
+    cast.callback(lab.san.clear)
+    spoil(lab, "slot", host.name)
+    host.start()
+    wait_until(lambda: "mended the host slots" in host.log_text(), "the slots are mended", 240)
+    joiner = lab.add_host()
+    found = os.statvfs(joiner.mount)
+    for each in (host, joiner):
+        each.kill()
+    assert found.f_blocks == 0 or found.f_bfree == before.f_bfree

@@ -1,7 +1,5 @@
 """What the mending of a lost page still costs."""
 
-import os
-
 import pytest
 from bare_qemu import drive
 from cast import comes_true, create
@@ -56,12 +54,6 @@ def expect_green(scenario, failure):
 
 
 @pytest.mark.compute
-@known_issue("the table of former hosts has room for 56")
-def test_an_absent_host_is_remembered_however_many_are_absent():
-    expect_green("an_absent_host_is_remembered_however_many_are_absent", "it was forgotten")
-
-
-@pytest.mark.compute
 @known_issue("a leaf that differs from the journal may be a later holder's, since a release can lack its record")
 def test_a_writer_that_dies_in_a_checkpoint_is_taken_over_with_no_lease():
     expect_green("a_writer_that_dies_in_a_checkpoint_is_taken_over_with_no_lease", "is not taken over")
@@ -90,23 +82,3 @@ def test_a_mended_lock_record_gives_no_hold_to_a_host_that_had_none(cast):
     spoil(lab, "locks", "/base")
     said = lab.atsfs("snapshot", "delete", home.mount / "base@gold", check=False).stderr
     expect("is in use" not in said, said)
-
-
-@known_issue("a slot that has been mended and swept does not say that its share was not counted")
-def test_df_is_right_or_unknown_on_a_host_that_mounts_between_the_mending_of_slots_and_regions(cast):
-    lab = cast.lab(hosts=0, size="4G", stale_window="8s", format_options=["--max-hosts", "16"])
-    host = lab.add_host()
-    (host.mount / "image").write_bytes(b"d" * (24 << 20))
-    before = os.statvfs(host.mount)
-    host.stop()
-    region = lab.json("inspect", lab.url, "region", "0")["records"][0]["sector"]
-    lab.san.fault("medium-error", sectors=f"{region}+8")
-    cast.callback(lab.san.clear)
-    spoil(lab, "slot", host.name)
-    host.start()
-    wait_until(lambda: "mended the host slots" in host.log_text(), "the slots are mended", 240)
-    joiner = lab.add_host()
-    found = os.statvfs(joiner.mount)
-    for each in (host, joiner):
-        each.kill()
-    expect(found.f_blocks == 0 or found.f_bfree == before.f_bfree, "df is wrong")

@@ -10,8 +10,7 @@ pytestmark = pytest.mark.compute
 
 CATALOGUE = run("list")[0]
 BREAKS_P3 = "timed_fencing_fails_beyond_its_delay"
-KNOWN_ISSUES = ["an_absent_host_is_remembered_however_many_are_absent",
-                "a_writer_that_dies_in_a_checkpoint_is_taken_over_with_no_lease"]
+KNOWN_ISSUES = ["a_writer_that_dies_in_a_checkpoint_is_taken_over_with_no_lease"]
 TOO_LONG_FOR_CI = "scale_to_256_hosts"
 SCENARIOS = [name for name in CATALOGUE["scenarios"] if name not in (BREAKS_P3, *KNOWN_ISSUES, TOO_LONG_FOR_CI)]
 LONG_ERRORS = 1_000_000_000  # see seeded_run.h

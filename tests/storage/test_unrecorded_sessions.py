@@ -66,7 +66,11 @@ def test_no_unrecorded_write_lands_when_a_spare(cast, tmp_path_factory, array, t
 def test_a_second_try_is_refused_although_the_first_left_its_observer_holding_the_reservation(cast, tmp_path_factory):
     """LIO then keeps out the other sessions of that name, as if it told them apart."""
     story = Story(cast, tmp_path_factory.mktemp("site"), "name")
-    spare = follows_a_format(story)
+    story.fence(story.owner())
+    for superblock in ("0", "2048"):  # so that the format cannot tell which ISIDs that host had
+        story.san.fault("bad-sector", sectors=superblock)
+    format_again(story)
+    spare = story.spare()
     assert [spare.mounts(), spare.mounts()] == [False, False]
     assert story.late_writes() == []
 

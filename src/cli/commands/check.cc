@@ -126,8 +126,7 @@ int show(const Options& options, const check::Report& report, const OrderedJson&
 
 Task<Result<check::Report>> check_with_progress(Runtime& runtime, Device& device) {
   ProgressLine progress(runtime);
-  co_return co_await check::check_volume(runtime, device, std::ref(progress),
-                                         /*uses_the_settings_note=*/true);
+  co_return co_await check::check_volume(runtime, device, std::ref(progress));
 }
 
 Task<Result<int>> only_check(const Options& options, Runtime& runtime, Device& device) {

@@ -3,6 +3,7 @@
 #include "cli/commands/host_list.h"
 #include "cli/drained.h"
 #include "machine/mount_table.h"
+#include "volume/policies.h"
 
 namespace atsfs::cli {
 namespace {
@@ -42,6 +43,16 @@ Result<int> forget(const std::string& mountpoint, const std::string& host) {
   return 0;
 }
 
+// For a volume that no host can mount until some are forgotten.
+Task<Result<int>> forget_on_the_lun(std::string host, HostSession& session) {
+  CO_TRY(require_the_format(session.superblock().features));
+  CO_TRY(require_no_repair(session.superblock()));
+  Registry registry(session);
+  CO_TRY(co_await forget_host(session, registry, host));
+  say("{} is no longer listed. It can mount again at any time.\n", host);
+  co_return 0;
+}
+
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   auto add = [&](const char* name, const char* summary) {
@@ -52,11 +63,15 @@ Action define(CLI::App& app) {
   };
   const CLI::App* draining = add("drain", "Let no guest start on it or move to it");
   const CLI::App* undraining = add("undrain", "Let it take guests again");
-  add("forget", "Stop listing a host that has been scrapped, and warning of it");
+  CLI::App* forgetting =
+      add("forget", "Stop listing a host that has been scrapped, and warning of it");
+  forgetting->get_option("MOUNTPOINT")->description("On any host, or the LUN's URL");
   app.require_subcommand(1);
   add_examples(app, {"atsfs host drain /srv/vms host7", "atsfs host undrain /srv/vms host7",
                      "atsfs host forget /srv/vms host9"});
   return [=]() -> Result<int> {
+    if (forgetting->parsed() && is_device_url(options->path))
+      return with_no_slot(options->path, std::bind_front(forget_on_the_lun, options->host));
     ASSIGN(const MountEntry mount, find_mount(options->path));
     const auto action = draining->parsed() ? drain : undraining->parsed() ? undrain : forget;
     return action(mount.mountpoint.string(), options->host);

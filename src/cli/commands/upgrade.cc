@@ -6,7 +6,6 @@
 #include "cli/target.h"
 #include "cluster/feature_switch.h"
 #include "device/observers_names.h"
-#include "volume/attach.h"
 #include "volume/conversion.h"
 
 namespace atsfs::cli {
@@ -30,22 +29,6 @@ Task<Result<int>> switch_on(Features before, Volume& volume) {
 Task<Result<int>> read_features(Features* features, const check::Reader& reader) {
   *features = reader.superblock().features;
   co_return 0;
-}
-
-// With no slot, since a host that has one stands in the way of some changes.
-using SessionWork = std::function<Task<Result<int>>(HostSession&)>;
-Task<Result<int>> with_no_slot(SessionWork work, Runtime& runtime, Device& device) {
-  const Key key = make_key(KeyKind::observer, runtime.random());
-  CO_ASSIGN(const bool is_registered, co_await register_if_reserved(device, key));
-  const Result<VolumeDescription> volume = co_await read_description(device);
-  Result<int> result;
-  if (volume) {
-    HostSession session(runtime, device, *volume);
-    result = co_await work(session);
-  }
-  if (is_registered) (void)co_await device.unregister_key();
-  CO_TRY(volume);
-  co_return result;
 }
 
 // The older releases' commands had one name at all portals, and no record shows them.
@@ -81,7 +64,7 @@ struct Words {
 Result<int> convert(const std::string& url, Words words) {
   if (!words.has_no_old_writes) TRY(require_that_keys_tell_sessions_apart(url));
   const SessionWork begin = std::bind_front(begin_to_convert, words.has_no_old_writes);
-  TRY(with_device(url, std::bind_front(with_no_slot, begin)));
+  TRY(with_no_slot(url, begin));
   const Result<int> ended = as_member(
       url, end_converting, {.restore_reservation = words.restores_reservation, .converts = true});
   if (failed_with(ended, Code::denied)) {
@@ -124,7 +107,7 @@ Task<Result<int>> set_on_lun(Deadlines asked, HostSession& session) {
 
 Result<int> set_deadlines(const std::string& target, Deadlines asked) {
   const SessionWork set = std::bind_front(set_on_lun, asked);
-  if (is_device_url(target)) return with_device(target, std::bind_front(with_no_slot, set));
+  if (is_device_url(target)) return with_no_slot(target, set);
   ASSIGN(const Json answer, call_daemon(target, {{"command", "deadlines"},
                                                  {"grace", asked.grace.count()},
                                                  {"stale_window", asked.stale_window.count()}}));

@@ -1,5 +1,6 @@
 #include "tests/simulation/crashes/crash_operations.h"
 
+#include "tests/simulation/scenarios/snapshot_stage.h"
 #include "tests/simulation/users/checked_snapshots.h"
 
 namespace atsfs::sim {
@@ -208,6 +209,7 @@ FileId stopped_clone(Stage& stage) {
 
 Act delete_template(Stage& stage) {
   stopped_clone(stage);
+  delete_snapshots_of(stage, 0, "template");
   settle(stage);
   return [&] { stage.begin(stage.client(0).unlink(in_root("template"))); };
 }
@@ -215,6 +217,7 @@ Act delete_template(Stage& stage) {
 // That frees its deleted template too.
 Act flatten(Stage& stage) {
   const FileId clone = stopped_clone(stage);
+  delete_snapshots_of(stage, 0, "template");
   stage.must(stage.client(0).unlink(in_root("template")));
   settle(stage);
   return [&stage, clone] { stage.begin(stage.cluster.volume(0).snapshots().flatten(clone)); };

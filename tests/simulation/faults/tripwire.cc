@@ -22,7 +22,9 @@ std::optional<std::pair<SlotRecord, SlotRecord>> slot_change(const san::CommandV
 bool may_hold_up_heartbeat(Life& life, const san::CommandView& command,
                            const SimulatedCluster& cluster) {
   using enum san::Operation;
-  if (command.operation == flush) return !cluster.options().array.force_unit_access;
+  const san::Options& array = cluster.options().array;
+  // A terse array has no page that would tell its hosts of its FUA.
+  if (command.operation == flush) return !array.force_unit_access || array.terse;
   if (command.operation == other) return true;
   if (command.ranges.empty()) return false;
   const san::SectorRange range = command.ranges.front();

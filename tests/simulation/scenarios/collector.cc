@@ -331,6 +331,7 @@ SCENARIO(a_branch_leaves_the_table_only_after_all_that_it_hides) {
   require(stage.read_all(*stage.file) == stage.contents[""], "P1", "a trim has come back");
   require(find_garbage(stage.cluster).branches == 0, "P5", "the branch has stayed");
   stage.must(stage.file->close());
+  delete_snapshots_of(stage, 0, "disk");
   stage.must(stage.cluster.volume(0).unlink(root_directory, "disk"));
   stage.finish({});
 }

@@ -67,6 +67,7 @@ class OnceStage : public Stage {
   }
   void end() {
     if (holder) must(std::exchange(holder, nullptr)->close());
+    delete_snapshots_of(*this, 2, "disk");
     must(cluster.volume(2).unlink(root_directory, "disk"));
     finish({});
   }
@@ -218,7 +219,6 @@ SCENARIO(a_failed_command_takes_back_nothing_that_a_reader_has_seen) {
 SCENARIO(a_removal_and_a_snapshot_never_both_succeed) {
   for (Duration lead = -6ms; lead < 6ms; lead += 200us) {
     Stage stage(small_cluster(seed, 2));
-    stage.cluster.machine(0).mount.keeps_snapshots = true;
     stage.must(stage.life(0).unmount());
     stage.mount(0);
     Volume& volume = stage.cluster.volume(0);
@@ -239,6 +239,7 @@ SCENARIO(a_removal_and_a_snapshot_never_both_succeed) {
     stage.wait_until([&] { return first && second; }, "both have returned");
     require(first->has_value() != second->has_value(), "P11", "both succeeded, or neither");
     stage.must(std::exchange(handle, nullptr)->close());
+    if ((lead < 0ms ? second : first)->has_value()) delete_snapshots_of(stage, 1, "disk");
     for (const char* name : {"disk", "new"})
       std::ignore = stage.cluster.run(stage.cluster.volume(1).unlink(root_directory, name));
     stage.finish({});

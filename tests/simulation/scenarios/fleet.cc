@@ -1,4 +1,5 @@
 #include "tests/simulation/scenarios/fleet.h"
+#include "tests/simulation/scenarios/snapshot_stage.h"
 
 namespace atsfs::sim {
 
@@ -173,8 +174,8 @@ void Fleet::rejoin(size_t host) {
 }
 
 void Fleet::resume(Qemu& guest) {
-  const auto refusal = cluster.run(cluster.volume(guest.host).resume({guest.disk.get()}));
-  if (refusal) report_broken("resume", "a guest was refused: " + refusal->error.message);
+  const auto refused = cluster.run(cluster.volume(guest.host).resume({guest.disk.get()}));
+  if (refused) report_broken("resume", "a guest was refused: " + refused->error.message);
 }
 
 void Fleet::fail_writes_of_the_lease(bool fails) {
@@ -199,6 +200,7 @@ void Fleet::end() {
     if (!life(host).is_serving()) mount(host);
   }
   must(cluster.volume(0).handoff(image, "", HandoffMode::name_only));
+  delete_snapshots_of(*this, 0, "image");
   must(cluster.volume(0).unlink(root_directory, "image"));
   finish({});
 }

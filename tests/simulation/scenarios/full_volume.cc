@@ -145,11 +145,16 @@ SCENARIO(hosts_that_gather_the_last_blocks_leave_the_array_to_the_guests) {
   require(site.grow(direct_entries, 64) == crumbs - 1, "P7", "ENOSPC came too soon");
   site.is_timing = false;
   site.wait_until([&] { return timing.has_value(); }, "the guest has its answer");
-  std::ranges::sort(times);
-  const Duration p99 = times[times.size() * 99 / 100];
-  trace("overwrites took {} in the median, and {} at p99", format_duration(times[times.size() / 2]),
-        format_duration(p99));
-  require(p99 < 2ms, "progress", "the p99 of overwrites was {}", format_duration(p99));
+  // All hosts take their first look at the regions in the same instant, which slows some seven
+  // overwrites. That is about 1% of them, so a p99 of all would go by the length of the run.
+  const auto opening = std::span(times).first(10), rest = std::span(times).subspan(10);
+  const Duration worst = std::ranges::max(opening);
+  require(worst < 20ms, "progress", "one of the first overwrites took {}", format_duration(worst));
+  std::ranges::sort(rest);
+  const Duration tail = rest[rest.size() * 997 / 1000];
+  trace("overwrites took {} in the median, and {} at p99.7", format_duration(rest[rest.size() / 2]),
+        format_duration(tail));
+  require(tail < 2ms, "progress", "the p99.7 of overwrites was {}", format_duration(tail));
 }
 
 SCENARIO(the_last_region_gets_round_all_hungry_hosts) {

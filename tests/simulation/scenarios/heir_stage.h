@@ -25,6 +25,7 @@ class HeirStage : public CloneStage {
 
   void delete_file(CheckedFile& file, std::string name, size_t host = 0) {
     close(file);
+    delete_snapshots_of(*this, host, name);
     must(client(host).unlink(in_root(std::move(name))));
   }
   uint64_t used_blocks() {

@@ -38,6 +38,7 @@ SCENARIO(a_chain_of_deleted_clones_goes_with_its_last_link) {
   stage.delete_file(middle, "middle");
   stage.close(stage.image);
   stage.close(stage.create(0, "new"));
+  delete_snapshots_of(stage, 0, "image");
   stage.must(stage.client(0).rename(in_root("new"), in_root("image"), RenameMode::replace));
   stage.cluster.run_for(10 * stage.window());
   stage.must(last.verify(), "P1");
@@ -82,9 +83,10 @@ SCENARIO(an_unreadable_record_keeps_a_deleted_template) {
     CheckedFile& clone = stage.clone(1, "clone");
     const PageAddress table = stage.root_of(stage.image_id).table_address();
     const Sector lease = stage.cluster.geometry().lease(clone.id().index);
-    stage.close(stage.image);
-    stage.refuse_reads_of(is_the_lease ? std::array{lease, lease} : table.copies);
+    delete_snapshots_of(stage, 0, "image");
     stage.must(stage.client(0).unlink(in_root("image")));
+    stage.refuse_reads_of(is_the_lease ? std::array{lease, lease} : table.copies);
+    stage.close(stage.image);
     stage.cluster.run_for(10 * stage.window());
     stage.tripwire.disarm();
     stage.must(clone.verify(), "P1");

@@ -29,6 +29,17 @@ void hold_next_read_of_records(Stage& stage, size_t host, FileId file) {
   hold_next(stage, next_at(stage.life(host), san::Operation::read, lease));
 }
 
+// A new time in the inode would show the look that something has changed.
+void hold_back_times(Stage& stage, FileId file) {
+  const auto records_it = next_at(stage.life(1), san::Operation::compare_and_write,
+                                  stage.cluster.geometry().inode(file.index));
+  stage.cluster.intercept = [&stage, records_it, tripwire = stage.cluster.intercept](
+                                Life& life, const san::CommandView& command) {
+    if (!records_it(life, command)) return tripwire(life, command);
+    return stage.faults.hold(life, command.id, san::Effect::hold_in_fabric, hold + 500ms);
+  };
+}
+
 Task<Status> store(Task<Result<Attributes>> request, Attributes& into) {
   CO_ASSIGN(into, co_await request);
   co_return ok();
@@ -72,6 +83,7 @@ SCENARIO(a_stat_shows_no_later_change_without_an_earlier_one) {
 SCENARIO(a_stat_has_a_size_that_leaves_the_journal_meanwhile) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = well_known_image(stage);
+  hold_back_times(stage, image.id());
   stage.populate(image, 1, 1);
   hold_next_read_of_records(stage, 0, image.id());
   require(stage.must(stage.client(0).attributes(image.id())).size == image.handle().size(), "P10",
@@ -82,6 +94,7 @@ SCENARIO(a_stat_has_a_size_that_leaves_the_journal_meanwhile) {
 SCENARIO(an_open_has_a_size_that_leaves_the_journal_meanwhile) {
   Stage stage(small_cluster(seed, 2));
   CheckedFile& image = well_known_image(stage);
+  hold_back_times(stage, image.id());
   stage.populate(image, 1, 1);
   hold_next_read_of_records(stage, 0, image.id());
   const SharedFile opened = stage.must(stage.client(0).open(image.id()));

@@ -26,6 +26,33 @@ SCENARIO(df_is_right_or_unknown_beside_destroyed_slots_and_regions) {
   site.finish();
 }
 
+// Its mender dies too, so nobody remembers that the slots were not counted.
+SCENARIO(df_is_right_or_unknown_on_a_host_that_mounts_between_two_mendings) {
+  Site site(seed);
+  const uint64_t used = site.cluster.volume(0).space_usage().used_bytes;
+  const Sector region = site.region_of(*site.ours);
+  site.close(*site.ours);
+  require(site.cluster.unmount(0).has_value(), "progress", "an unmount failed");
+  for (const size_t host : {1, 2}) site.faults.crash(site.life(host));
+  site.strike(site.geometry.slot({0}), all_harms[seed % 3]);
+  site.faults.fail_commands(
+      {san::Effect::medium_error,
+       {{}, {}, {san::Operation::read}, {{round_down(region.value, page_sectors), page_sectors}}},
+       1h});
+  site.mount(0);
+  site.cluster.run_for(1min);
+  site.faults.crash(site.life(0));
+  site.mount(1);
+  for (int looks = 0; looks < 600; ++looks, site.cluster.run_for(100ms)) {
+    if (looks == 100) site.faults.heal();
+    const SpaceUsage said = site.cluster.volume(1).space_usage();
+    require(!said.is_use_known || said.used_bytes == used, "P10", "df says {} MiB for {}",
+            said.used_bytes / MiB, used / MiB);
+  }
+  require(site.cluster.volume(1).space_usage().is_use_known, "progress", "df still fails");
+  site.finish();
+}
+
 SCENARIO(a_handoff_by_a_host_that_does_not_mend_outlasts_that_host_and_the_lease) {
   Site site(seed);
   const FileId file = site.ours->id();
@@ -122,7 +149,6 @@ SCENARIO(an_absent_host_is_remembered_however_often_others_are_taken_over) {
   stage.finish();
 }
 
-// This one breaks P11: see docs/known-issues.md.
 SCENARIO(an_absent_host_is_remembered_however_many_are_absent) {
   Absence stage(seed);
   for (int absent = 0; absent < 400; ++absent) {
@@ -131,6 +157,38 @@ SCENARIO(an_absent_host_is_remembered_however_many_are_absent) {
     require(stage.is_remembered(), "P11", "it was forgotten beside {} others", absent);
     stage.end_life_of(2);
   }
+  stage.finish();
+}
+
+SCENARIO(a_mount_is_refused_before_an_absent_host_loses_its_snapshot) {
+  Absence stage(seed);
+  CheckedFile& made = stage.create(1, "base");
+  stage.close(made);
+  auto locks_a_snapshot = [&](size_t host, bool alone) {
+    CheckedFile& file = stage.open(host, "base");
+    const auto locks =
+        stage.cluster.volume(host).locks(file.handle(), std::make_shared<ByteLocks>());
+    const bool is_granted =
+        stage.must(locks->try_lock(file.handle(), {snapshot_byte(1), alone, {1}, {1}}));
+    if (!alone) stage.end_life_of(host);
+    return is_granted;
+  };
+  int absent = 0;
+  for (; absent < 60; ++absent) {
+    stage.cluster.machine(2).mount.host_name = fmt::format("spare{}", absent);
+    const Status mounted = stage.cluster.mount(2);
+    if (failed_with(mounted, Code::no_space)) break;
+    require(mounted && locks_a_snapshot(2, false), "progress", "spare {} has no snapshot", absent);
+  }
+  for (int each = 0; each < absent; ++each) {
+    require(each == 0 || !locks_a_snapshot(1, true), "P11", "the snapshot of spare {} is free",
+            each);
+    const Status forgotten =
+        stage.cluster.run(stage.cluster.volume(1).forget(fmt::format("spare{}", each)));
+    require(forgotten.has_value(), "P11", "the volume has lost spare {}", each);
+  }
+  require(absent >= 50, "progress", "only {} hosts could be absent", absent);
+  stage.mount(2);
   stage.finish();
 }
 

@@ -41,7 +41,6 @@ SCENARIO(the_patrol_mends_the_maps_of_written_shared_and_idle_files) {
 
 ClusterOptions with_snapshots(uint64_t seed) {
   ClusterOptions options = with_menders(seed);
-  options.mount.keeps_snapshots = true;
   return options;
 }
 

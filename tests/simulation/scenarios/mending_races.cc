@@ -95,7 +95,6 @@ SCENARIO(a_name_whose_unlock_met_damage_is_unlocked_later) {
 // A peer has written the note by the time that host 0 looks at its own zeros.
 SCENARIO(a_note_of_the_settings_that_a_peer_rewrites_shows_no_rollback) {
   ClusterOptions options = with_menders(seed);
-  options.mount.uses_the_settings_note = true;
   Stage stage(options);
   const Sector note = stage.cluster.geometry().settings_note();
   auto rewrite_note = [](Volume& volume) -> Task<Status> {

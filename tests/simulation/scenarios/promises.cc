@@ -332,6 +332,7 @@ SCENARIO(a_guest_that_changes_its_buffer_breaks_no_promise) {
   require(data.front() == 0x82, "P1", "an answered write is lost");
   stage.must(heir->close());
   std::ignore = stage.cluster.run(file->close());
+  delete_snapshots_of(stage, 1, "own");
   stage.must(stage.cluster.volume(1).unlink(root_directory, "own"));
   stage.finish({});
 }

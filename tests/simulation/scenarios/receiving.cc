@@ -56,6 +56,7 @@ class ReceivingStage : public Stage {
     }
   }
   void end() {
+    delete_snapshots_of(*this, 2, "disk");
     for (const char* name : {"disk", "spool"}) must(cluster.volume(2).unlink(root_directory, name));
     finish({});
   }

@@ -312,7 +312,6 @@ SCENARIO(a_fenced_guest_is_resumed_after_a_snapshot_and_after_slips_of_the_hand)
   Fleet fleet(seed);
   Qemu& guest = fleet.boot(0, Locking::on);
   fleet.lose(0);
-  fleet.cluster.machine(1).mount.keeps_snapshots = true;
   fleet.must(fleet.life(1).unmount());
   fleet.mount(1);
   fleet.must(snapshots_on(fleet, 1).create({fleet.image}, "s"));

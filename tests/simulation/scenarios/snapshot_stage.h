@@ -18,6 +18,13 @@ inline bool writes_a(Magic magic, const san::CommandView& command) {
   return writes_metadata(command) && magic_of(command.request.data) == magic;
 }
 
+// A file keeps its name while it has any.
+inline void delete_snapshots_of(Stage& stage, size_t host, const std::string& name) {
+  const FileId file = stage.must(stage.cluster.volume(host).lookup(root_directory, name)).id;
+  CheckedSnapshots snapshots(stage.referee);
+  stage.must(snapshots.remove_all(stage.life(host), file));
+}
+
 // Host 0 holds an image of 4 MiB, with two pages of data in each of the first two.
 class SnapshotStage : public Stage {
  public:
@@ -109,6 +116,7 @@ class RolledBackFile : public Stage {
       require(read_all(handle) == contents[name], "P1", "it is not as '{}' was", name);
     }
     must(handle.close());
+    delete_snapshots_of(*this, host, "disk");
     must(cluster.volume(host).unlink(root_directory, "disk"));
     finish({});
   }

@@ -58,15 +58,28 @@ Task<Status> CheckedSnapshots::take_group(Life& life, std::vector<FileId> target
 }
 
 Task<Status> CheckedSnapshots::remove(Life& life, CheckedFile& file, std::string name) {
-  const auto taken = taken_[file.id()].find(name);
-  const auto command = taken != taken_[file.id()].end() ? taken->second.command
-                                                        : std::make_shared<SnapshotHistory>();
-  Interval& removal = command->removals[file.id()];
+  return remove(life, file.id(), std::move(name));
+}
+
+Task<Status> CheckedSnapshots::remove_all(Life& life, FileId file) {
+  HostSession& session = life.volume().snapshots().context().session;
+  CO_ASSIGN(const SnapshotTable table, co_await read_snapshot_table(session, file));
+  for (const SnapshotRow& row : table.snapshots) {
+    if (!row.name.empty()) CO_TRY(co_await remove(life, file, row.name));
+  }
+  co_return ok();
+}
+
+Task<Status> CheckedSnapshots::remove(Life& life, FileId file, std::string name) {
+  const auto taken = taken_[file].find(name);
+  const auto command =
+      taken != taken_[file].end() ? taken->second.command : std::make_shared<SnapshotHistory>();
+  Interval& removal = command->removals[file];
   removal.began = std::min(removal.began, referee_.now());
   const Asking asking = referee_.asking(life);
-  const Status status = co_await life.volume().snapshots().remove(file.id(), name);
+  const Status status = co_await life.volume().snapshots().remove(file, name);
   if (status && !life.has_crashed()) removal.ended = std::min(removal.ended, referee_.now());
-  co_return judge_command(life, fmt::format("remove {} of file {}", name, file.id().index), status);
+  co_return judge_command(life, fmt::format("remove {} of file {}", name, file.index), status);
 }
 
 Task<Result<bool>> CheckedSnapshots::is_listed(Life& life, FileId file, std::string name) {

@@ -22,6 +22,7 @@ class CheckedSnapshots {
   Task<Status> take_group(Life& life, std::vector<FileId> targets, std::vector<FileId> files,
                           std::string name, SnapshotCall call = {});
   Task<Status> remove(Life& life, CheckedFile& file, std::string name);
+  Task<Status> remove_all(Life& life, FileId file);
   // Code::not_found if the file has no such snapshot.
   Task<Status> read(Life& life, CheckedFile& file, std::string name, uint64_t offset);
   // The snapshot's command must have succeeded. The clone's history begins with the snapshot's.
@@ -48,6 +49,7 @@ class CheckedSnapshots {
     std::vector<FileId> group;
   };
 
+  Task<Status> remove(Life& life, FileId file, std::string name);
   // Counts the answer, and returns it.
   Status judge(Life& life, const CheckedFile& file, const std::string& what, Status status);
 

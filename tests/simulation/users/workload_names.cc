@@ -57,7 +57,7 @@ Task<Status> Workload::create_and_link(HostUsers& host) {
 Task<> Workload::clone(HostUsers& host, FileId file) {
   const Place place = some_place();
   const Result<Attributes> found = co_await host.client.lookup(place);
-  if (found && found->id != file && !dice_.one_in(4)) (void)co_await host.client.unlink(place);
+  if (found && found->id != file && !dice_.one_in(4)) (void)co_await clear(host, place);
   if (!co_await snapshots_.clone_some(host.client, file, place, dice_)) co_return;
   const Result<SharedFile> made = co_await host.client.open(place);
   if (made) host.files.push_back(std::make_shared<OpenFile>(OpenFile{*made}));
@@ -73,7 +73,16 @@ Task<> Workload::flatten(HostUsers& host, FileId file) {
   referee_.check_outcome(life, error_of(status));
 }
 
-Task<Status> Workload::unlink(HostUsers& host) { return host.client.unlink(some_place()); }
+Task<Status> Workload::unlink(HostUsers& host) { return clear(host, some_place()); }
+
+// A file that has snapshots keeps its name, so those go first.
+Task<Status> Workload::clear(HostUsers& host, Place place) {
+  const Status unlinked = co_await host.client.unlink(place);
+  if (!failed_with(unlinked, Code::not_permitted)) co_return unlinked;
+  CO_ASSIGN(const Attributes found, co_await host.client.lookup(place));
+  CO_TRY(co_await snapshots_.remove_all(host.client.life(), found.id));
+  co_return co_await host.client.unlink(place);
+}
 
 Task<Status> Workload::rename(HostUsers& host) {
   bool of_directory = dice_.one_in(4);
