@@ -149,9 +149,8 @@ def test_no_upgrade_hides_that_an_older_atsfs_may_have_met_a_damaged_lease(make_
             sealed = struct.pack("<Q", checksum(bytes(record[8:]), ctypes.c_size_t(504))) + record[8:]
             stranger.write(sector, sealed, fua=True)
         stranger.write(lease, bytes(512), fua=True)
-    assert "the lease of /log is damaged" in lab.atsfs("upgrade", lab.url, check=False).stderr
-    lab.atsfs("check", lab.url, "--repair", "--yes")
-    lab.atsfs("upgrade", lab.url)
+    for command in ["upgrade"], ["check", "--repair", "--yes"]:
+        assert "a format from atsfs 0.2 or before" in lab.atsfs(*command, lab.url, check=False).stderr
 
 
 def test_ls_counts_no_discard_twice_if_a_file_is_written_again_meanwhile(make_lab):

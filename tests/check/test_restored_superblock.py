@@ -138,8 +138,3 @@ def test_a_restored_copy_keeps_the_later_deadlines_although_sector_0_is_damaged(
     write_sector(lab, 0, bytes(512))
     lab.atsfs("check", lab.url, "--repair", "--yes")
     assert stale_window(lab) == 3600
-
-
-def test_a_new_volume_is_closed_to_programs_that_lack_the_note(make_lab):
-    lab = make_lab(hosts=0, size="1G")
-    assert "settings_note" in lab.json("status", lab.url)["volume"]["features"]

@@ -140,7 +140,7 @@ def test_a_crash_outlasts_a_damaged_first_sector_just_after_an_upgrade(cast):
     checksum.restype = ctypes.c_uint64
     with opened(lab.san.directory / "lun/000") as lun:
         record = bytearray(os.pread(lun, 504, 8))
-        record[39] &= ~1  # a feature that has reached only the copy
+        record[40] &= ~0x20  # a feature that has reached only the copy
         os.pwrite(lun, struct.pack("<Q", checksum(bytes(record), ctypes.c_size_t(504))) + record, 0)
         host = lab.add_host()
         guest = cast.holder(host.mount / "image").do(SAVE)

@@ -19,7 +19,8 @@ def test_a_rolling_upgrade(make_lab, on_a_socket):
 
     def wait_until_on(host):
         site.wait_until_marked(host)
-        wait_until(lambda: any((row["path"], row["holder"]) == ("/disk", host.host.name) for row in lab.json("ls")["files"]),
+        name = host.host.name
+        wait_until(lambda: any((row["path"], row["holder"]) == ("/disk", name) for row in lab.json("ls")["files"]),
                    "the guest to take its image", 120)
 
     with contextlib.ExitStack() as stack:

@@ -128,6 +128,24 @@ def test_a_conversion_leaves_a_copy_of_every_inode(make_lab):
     require_whole(lab, "3b9bbe59")
 
 
+def test_a_damaged_volume_is_repaired_before_its_conversion(make_lab):
+    lab = make_lab(hosts=0, **stored("c9a541fd-crashed"))
+    lab.san.fault("bad-sector", sectors=SUPERBLOCK)
+    assert "check --repair" in lab.atsfs("upgrade", lab.url, check=False).stderr
+    lab.atsfs("check", lab.url, "--repair", "--yes")
+    assert STEP in refusal_of_a_mount(lab)
+    lab.atsfs("upgrade", lab.url)
+    require_whole(lab, "c9a541fd-crashed")
+
+
+def test_a_host_is_forgotten_with_no_mount(make_lab):
+    lab = make_lab(hosts=0, **stored("3b9bbe59"))
+    assert STEP in lab.atsfs("host", "forget", lab.url, "h1", check=False).stderr
+    lab = make_lab(hosts=0, **stored("ed8c2640"))
+    lab.atsfs("host", "forget", lab.url, "h1")
+    assert [host["name"] for host in lab.json("hosts")["hosts"]] == ["h0"]
+
+
 def test_a_conversion_restores_a_lost_reservation_only_when_told_to(make_lab):
     lab = make_lab(hosts=0, **stored("3b9bbe59"))
     lab.san.stop()
@@ -150,7 +168,8 @@ def test_a_conversion_needs_a_word_where_one_key_admits_a_name_at_every_portal(m
         require_whole(lab, "3b9bbe59")
 
 
-@pytest.mark.parametrize("word, guard", [([], ""), (["--no-old-writes"], ""), ([], "unrecorded_names_refuse_a_newcomer")],
+@pytest.mark.parametrize("word, guard",
+                         [([], ""), (["--no-old-writes"], ""), ([], "unrecorded_names_refuse_a_newcomer")],
                          ids=["no_word", "word", "unguarded"])
 def test_a_given_name_needs_one_word_on_a_volume_that_recorded_no_names(cast, word, guard):
     lab = cast.lab(hosts=0, **stored("c9a541fd"))

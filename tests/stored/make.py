@@ -1,7 +1,6 @@
-#!/usr/bin/python3
 """Makes the stored volumes and streams in this folder, with programs built from the project's history.
 
-    tests/stored/make.py [NAME...]
+    PYTHONPATH=tools:tests:tests/filesystem /usr/bin/python3 -B tests/stored/make.py [NAME...]
 
 A volume is the directory of a simulated array. tests/stored_volumes.py says what each holds."""
 
@@ -11,9 +10,6 @@ import subprocess
 import sys
 import tempfile
 from contextlib import ExitStack
-from pathlib import Path
-
-sys.path += [str(Path(__file__).resolve().parents[2] / name) for name in ("tools", "tests", "tests/filesystem")]
 
 from lab import Lab
 from mounted import doomed
@@ -74,8 +70,9 @@ def make(name: str, volume: StoredVolume) -> None:
             lab.stop_hosts()
         lab.san.stop()
         parts = [path.name for path in lab.san.directory.iterdir() if path.name == "lun" or path.suffix == ".json"]
-        subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--mtime=@0", "--file", FOLDER / f"{name}.tar.xz",
-                        "--directory", lab.san.directory, *sorted(parts)], check=True)
+        subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--mtime=@0",
+                        "--file", FOLDER / f"{name}.tar.xz", "--directory", lab.san.directory, *sorted(parts)],
+                       check=True)
 
 
 if __name__ == "__main__":

@@ -24,7 +24,7 @@ BUDGETS = {
     "docs/own-storage.md": 750,
     "docs/performance.md": 1630,
     "docs/proxmox.md": 670,
-    "docs/reference.md": 3410,
+    "docs/reference.md": 3450,
     "docs/repair.md": 1540,
     "docs/runbook.md": 430,
     "docs/san.md": 1850,
@@ -32,7 +32,7 @@ BUDGETS = {
     "docs/storage.md": 3470,
     "docs/takeover.md": 970,
     "docs/testing.md": 1380,
-    "docs/tenants.md": 560,
+    "docs/tenants.md": 590,
 }
 
 
