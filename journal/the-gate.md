@@ -25,3 +25,8 @@ The files that are exempt were found by a comparison with an old commit. They ar
 ## Evidence
 
 CI keeps only the end of a run's output. The last failure of a libvirt test left nothing there but its name. So the summary now repeats the first lines of each error.
+
+## The fuzzers
+
+A fixed seed did not fix their inputs: two runs of `stream_fuzz` ended with different corpora, also with fixed addresses. With libFuzzer's own search for leaks off as well, pairs of short runs ended with the same corpus for every fuzzer but that of vhost-user.
+Three fuzzers ran for 20 s, and so did less on a busy machine. They now make about as many runs as 20 s of a processor gave them at their start.

@@ -1,12 +1,9 @@
 """A short run of the hostile front end. For a long one: build-asan/fuzz/vhost_fuzz DIRECTORY"""
 
-import subprocess
-
 import pytest
-from processes import ROOT
+from fuzzing import fuzz
 
 
 @pytest.mark.compute
 def test_vhost_fuzzer_finds_nothing(tmp_path):
-    subprocess.run([ROOT / "build-asan/fuzz/vhost_fuzz", "-seed=1", "-runs=40000", "-timeout=60",
-                    "-verbosity=0"], cwd=tmp_path, check=True)
+    fuzz("vhost_fuzz", 40_000, tmp_path, "-timeout=60")

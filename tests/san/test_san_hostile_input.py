@@ -3,24 +3,21 @@
 import contextlib
 import random
 import socket
-import subprocess
 import time
 
 import pytest
 
 from raw_initiator import GOOD, SECTOR, Initiator, ranged
+from fuzzing import fuzz
 from processes import ROOT
 
-SANITIZED = ROOT / "build-asan"
+RUNS = {"array_fuzz": 30_000, "connection_fuzz": 70_000, "initiator_fuzz": 80_000}
 
 
 @pytest.mark.compute
-@pytest.mark.parametrize("fuzzer", ["array_fuzz", "connection_fuzz", "initiator_fuzz"])
+@pytest.mark.parametrize("fuzzer", RUNS)
 def test_fuzzer(fuzzer, tmp_path):
-    done = subprocess.run([SANITIZED / "fuzz" / fuzzer, "-seed=1", "-max_total_time=20",
-                           "-max_len=1024", "-len_control=0", "-timeout=60"],
-                          cwd=tmp_path, capture_output=True, text=True)
-    assert done.returncode == 0, done.stderr[-6000:]
+    fuzz(fuzzer, RUNS[fuzzer], tmp_path, "-max_len=1024", "-len_control=0", "-timeout=60")
 
 
 def mangled(chance, pdus):
