@@ -17,6 +17,7 @@ LEAST_RESERVED_CORES = 4
 SLACK = 1.5
 LEAST_CORES_OF_A_JOB = 0.75
 LEAST_CORES_OF_AN_EMULATOR = 1.5
+SECONDS_THAT_CANNOT_WAIT = 600  # such a job would end last
 
 Amounts = dict[str, float]  # of "common" cores, "reserved" cores and "memory"
 
@@ -51,12 +52,18 @@ def count_reserved(cores: int, jobs: Sequence[Job]) -> int:
     return min(max(share, LEAST_RESERVED_CORES), cores - LEAST_COMMON_CORES)
 
 
+def rank_of(job: Job) -> tuple[bool, float]:
+    is_in_the_gate = not job.cost.needs and not job.tests[0].is_a_campaign
+    return not is_in_the_gate and job.cost.seconds < SECONDS_THAT_CANNOT_WAIT, -job.cost.seconds
+
+
 class Schedule:
-    """The longest job goes first. Those that must be alone come last, one at a time."""
+    """The gate's jobs go first, so that their failures show early, and the longest of them first.
+    Those that must be alone come last, one at a time."""
 
     def __init__(self, jobs: Sequence[Job], cores: Iterable[int], memory_mib: int) -> None:
         self._alone = [job for job in jobs if job.kind == "alone"]
-        self._waiting = sorted((job for job in jobs if job.kind != "alone"), key=lambda job: -job.cost.seconds)
+        self._waiting = sorted((job for job in jobs if job.kind != "alone"), key=rank_of)
         self._cores = sorted(cores)
         common = len(self._cores) - count_reserved(len(self._cores), self._waiting)
         self.common, self.reserved = self._cores[:common], self._cores[common:]
