@@ -30,7 +30,7 @@ UNIT_TESTS = {
 GUEST_TESTS = {
     "core_touches_nothing_of_a_guests": "test_hung_swap and protected",
     "cut_off_settling_is_finished": "test_the_daemon_dies_within_a_hand_over and flushed",
-    "backing_file_is_locked_for_its_guest": "test_an_overlay_without_locks_keeps_writers_off",
+    "backing_file_is_locked_for_its_guest": "test_a_base_is_kept_before_its_guest_has_read_it",
     "old_source_is_refused_its_seek": "test_an_old_source_without_locks_is_neither and blockdev",
     "qemus_lock_is_vouched_for": "test_a_fenced_descriptor_cannot_take_qemus_lock_again",
     "resume_checks_what_was_only_read": "test_nor_is_a_tool_of_qemus_that_had_only_read",

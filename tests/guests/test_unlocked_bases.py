@@ -25,7 +25,15 @@ def test_an_overlay_elsewhere_reads_nothing_of_a_running_guests_disk(cast, tmp_p
     assert is_refused(write_to, paths[0])
 
 
-def test_unless_that_is_marked_as_rewritable(cast, tmp_path):
+def test_a_base_is_kept_before_its_guest_has_read_it(cast, tmp_path):
+    lab = cast.lab()
+    here, there = images(lab)
+    lab.wait_for_release("disk")
+    assert cast.qemu(overlay_on(tmp_path / "top", there), "-S").status() == "prelaunch"
+    assert is_refused(write_to, here)
+
+
+def test_a_guest_may_look_into_a_running_disk_that_is_marked_as_rewritable(cast, tmp_path):
     here, there = images(cast.lab())
     writing(cast.qemu(blockdev(here)))
     os.setxattr(here, "user.atsfs.rewritable", b"1")
