@@ -34,4 +34,4 @@ Six places decided by the text of an error, such as whether to begin a new histo
 ## What that changed in the scenarios
 
 No seed broke a promise. Thirty scenarios deleted a file that had snapshots, which no daemon allows, and now delete those first. Two had to hold back the time of a write, which gave their race away.
-One measured a p99 over some 700 overwrites, of which the first seven are always slow, so it went by the length of the run: a5c2054a fails its seed 8. It now bounds the first ten, and the p99.7 of the rest.
+One measured a p99 over some 700 overwrites, of which the first seven are always slow, so it went by the length of the run: a5c2054a fails its seed 8. It now bounds the first ten, the p99.7 of the rest, and the slow ones at eight.

@@ -36,4 +36,4 @@ the repair's allowance for 0.2, and the saved states 16 and 17. A volume that la
 ## Tests
 
 `tests/stored/` has a clean and a crashed volume of each release, and one that is half upgraded, of about 12 KiB each. Only tests that run a daemon of ed8c2640 still build it.
-The stories in which a real c9a541fd or 3b9bbe59 left writes on their way went with those builds, so the rules for such slots in `name_history.cc` have only the stored volumes and unit tests.
+One more is full, and crashed in an overwrite. The stories in which a real c9a541fd or 3b9bbe59 left writes on their way went with those builds, so the rules for such slots in `name_history.cc` have only the stored volumes and unit tests.

@@ -34,9 +34,19 @@ VOLUMES = {f"{release}{ending}": StoredVolume(release, bool(ending))
 VOLUMES["half-upgraded-crashed"] = StoredVolume("3b9bbe59", True, "ed8c2640")
 
 
+# On this one, h0 and h1 have filled files of their own names with filling(). Each has then discarded one block, and
+# was cut off in an overwrite of its first page with OVERWRITE.
+FULL, FULL_SIZE, DISCARDED, OVERWRITE = "c9a541fd-full-crashed", "128M", 5, b"w" * 4096
+
+
+def filling(host, block):
+    """The offset and the bytes of the write that grew that host's file into that block."""
+    return block * MIB + block * 37, f"{host} {block:5}".encode() * (1536 + block)
+
+
 def stored(name):
     """Arguments of Lab."""
-    return {"size": SIZE, "archive": FOLDER / f"{name}.tar.xz"}
+    return {"size": FULL_SIZE if name == FULL else SIZE, "archive": FOLDER / f"{name}.tar.xz"}
 
 
 def stream(release, snapshot):

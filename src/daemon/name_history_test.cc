@@ -59,6 +59,51 @@ TEST_F(NameHistoryTest, AnOlderVolumeStopsAllButThoseWhoHaveHadTheNameSince) {
   EXPECT_EQ(verdict(), "mounts");
 }
 
+// The table of sessions that no record shows.
+struct ByNameTest : NameHistoryTest {
+  ByNameTest() { history.forerunners = Forerunners::older_versions; }
+  bool is_refused(KeyReach reach = KeyReach::any) {
+    return find_doubt_by_name(history, 1, use, reach).has_value();
+  }
+};
+
+TEST_F(ByNameTest, AnOlderHostThatLeftInSilenceStopsAllButThoseWhoSawIt) {
+  history.has_always_recorded_names = false;
+  EXPECT_FALSE(is_refused());
+  SlotRecord& slot = put(0, SlotState::left, "old");
+  EXPECT_TRUE(is_refused(KeyReach::same_port));
+  EXPECT_FALSE(is_refused(KeyReach::same_isid));
+  history.seen.latest[0] = {slot.number, slot.key};
+  EXPECT_FALSE(is_refused());
+  history.seen = {};
+  slot.known_features = Features::of_the_format();
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_F(ByNameTest, EachLifeThatItHasNotSeenNeedsTheEventOfARestartOrAPresentUnmount) {
+  put(0, SlotState::live, "other", 2);
+  EXPECT_TRUE(is_refused());
+  EXPECT_FALSE(is_refused(KeyReach::same_port));
+  EventRecord& event = ended("old", 1);
+  EXPECT_TRUE(is_refused());
+  event.reason = TakeoverReason::restarted;
+  EXPECT_FALSE(is_refused());
+  event.reason = TakeoverReason::stale;
+  event.recoverer = event.victim;  // an older release's farewell, which gives no version
+  EXPECT_TRUE(is_refused());
+  event.victim_version = "0.3.0";
+  EXPECT_FALSE(is_refused());
+}
+
+TEST_F(ByNameTest, NothingStopsAMachineThatHasHadTheNameSinceOrAVolumeThatWasVouchedFor) {
+  put(0, SlotState::live, "other", 2);
+  history.seen.saw_older_versions_go = true;
+  EXPECT_FALSE(is_refused());
+  history.seen = {};
+  history.forerunners = Forerunners::none;
+  EXPECT_FALSE(is_refused());
+}
+
 TEST_F(NameHistoryTest, DamageIsNoEmptyRecord) {
   history.seen.saw_names_recorded = true;
   history.is_damaged = true;

@@ -1,13 +1,16 @@
 """The stored volumes and streams of each release open whole, after a conversion if they need one."""
 
+import json
 import os
 import subprocess
 
 import pytest
 from backups import receive
+from mounted import MiB, free_bytes
 from processes import ROOT, program, wait_until
 from separate_machine import Machine
-from stored_volumes import FIRST, SECOND, VOLUMES, stored, stream, unsettled
+from stored_volumes import (DISCARDED, FIRST, FOLDER, FULL, OVERWRITE, SECOND, VOLUMES, filling, stored, stream,
+                            unsettled)
 
 STEP = "unmount it on every host, and run 'atsfs upgrade URL'"
 SUPERBLOCK, ITS_COPY, SLOTS = "0+1", "2048+1", "128+8"  # docs/format.md
@@ -54,6 +57,27 @@ def test_a_stored_volume_opens_whole(make_lab, name):
     lab.atsfs("snapshot", "create", f"{image}@third")
     lab.atsfs("clone", f"{image}@third", image.with_name("clone"))
     assert image.with_name("clone").read_bytes() == SECOND
+    lab.stop_hosts()
+    lab.check()
+
+
+def test_a_full_volume_that_crashed_opens_whole_and_gives_space_back(make_lab):
+    lab = make_lab(hosts=0, **stored(FULL))
+    blocks = json.loads((FOLDER / f"{FULL}.json").read_text())
+    assert sum(blocks.values()) > 100
+    lab.atsfs("upgrade", lab.url)
+    lab.check()
+    mount = lab.add_host("new").mount
+    for name, count in blocks.items():
+        synced = bytearray()
+        for offset, data in (filling(name, block) for block in range(count)):
+            synced += bytes(offset - len(synced)) + data
+        synced[DISCARDED * MiB:(DISCARDED + 1) * MiB] = bytes(MiB)
+        found, cut_off = (mount / name).read_bytes(), len(OVERWRITE)
+        assert found[cut_off:] == synced[cut_off:]
+        assert all(found[at:at + 512] in (synced[at:at + 512], OVERWRITE[:512]) for at in range(0, cut_off, 512))
+    (mount / "h1").unlink()
+    wait_until(lambda: free_bytes(mount) >= blocks["h1"] * MiB, "its space to come back", 300)
     lab.stop_hosts()
     lab.check()
 
@@ -128,6 +152,30 @@ def test_a_conversion_leaves_a_copy_of_every_inode(make_lab):
     require_whole(lab, "3b9bbe59")
 
 
+def test_the_first_mount_makes_the_copies_that_a_conversion_was_cut_off_in(make_lab):
+    def records(*place):
+        return lab.json("inspect", lab.url, *place)["records"]
+
+    def has_copies():
+        """The root's comes last, in an attribute with no name."""
+        return any(not xattr["name"] for each in records("xattrs", "/") for xattr in each["fields"]["xattrs"])
+
+    lab = make_lab(hosts=0, **stored("3b9bbe59"))
+    lab.san.fault("stall", op="read", sectors=f"{records('xattrs', '/vms/disk')[0]['sector']}+4")
+    with subprocess.Popen([program("atsfs"), "upgrade", lab.url]) as command:
+        try:
+            wait_until(lab.san.held, "its copy of that inode", 120)
+        finally:
+            command.kill()
+    lab.san.restart()
+    assert "already has every feature" in lab.atsfs("upgrade", lab.url).stdout and not has_copies()
+    host = lab.add_host("first")
+    wait_until(has_copies, "the last copy", 120)
+    host.stop()
+    lab.san.fault("bad-sector", sectors=f"{records('inode', '/vms/disk')[0]['sector'] // 8 * 8}+8")
+    require_whole(lab, "3b9bbe59")
+
+
 def test_a_damaged_volume_is_repaired_before_its_conversion(make_lab):
     lab = make_lab(hosts=0, **stored("c9a541fd-crashed"))
     lab.san.fault("bad-sector", sectors=SUPERBLOCK)
@@ -166,6 +214,20 @@ def test_a_conversion_needs_a_word_where_one_key_admits_a_name_at_every_portal(m
     if not guard:
         lab.atsfs("upgrade", lab.url, "--no-old-writes")
         require_whole(lab, "3b9bbe59")
+
+
+@pytest.mark.parametrize("array", ["nexus", "initiator"])
+@pytest.mark.parametrize("fault", ["dead_path", "busy"])
+def test_a_conversion_judges_the_arrays_keys_rightly_through_a_fault(make_lab, array, fault):
+    keys = {"reservations": array} if array == "initiator" else {}
+    lab = make_lab(hosts=0, san_options={"portals": 2, **keys}, **stored("3b9bbe59"))
+    if fault == "dead_path":
+        lab.san.fault("cut-off", portal=1)
+    else:  # for more refusals than one command gets
+        lab.san.fault("busy", op="reserve_out", count=150)
+    done = lab.atsfs("upgrade", lab.url, check=False)
+    assert ("has been converted" if array == "nexus" else "run this again with --no-old-writes") in (
+        done.stdout + done.stderr)
 
 
 @pytest.mark.parametrize("word, guard",

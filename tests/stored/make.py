@@ -4,17 +4,23 @@
 
 A volume is the directory of a simulated array. tests/stored_volumes.py says what each holds."""
 
+import errno
+import itertools
+import json
 import lzma
 import os
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from lab import Lab
-from mounted import doomed
+from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, doomed, fallocate
 from older_programs import built_from
-from stored_volumes import FIRST, FOLDER, SECOND, SIZE, VOLUMES, StoredVolume, unsettled
+from processes import wait_until
+from stored_volumes import (DISCARDED, FIRST, FOLDER, FULL, FULL_SIZE, OVERWRITE, SECOND, SIZE, VOLUMES, StoredVolume,
+                            filling, unsettled)
 
 
 def fill(lab: Lab, volume: StoredVolume) -> None:
@@ -54,6 +60,14 @@ def crash(lab: Lab) -> None:
     lab.san.clear()
 
 
+def store(lab: Lab, name: str) -> None:
+    lab.san.stop()
+    parts = [path.name for path in lab.san.directory.iterdir() if path.name == "lun" or path.suffix == ".json"]
+    subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--mtime=@0",
+                    "--file", FOLDER / f"{name}.tar.xz", "--directory", lab.san.directory, *sorted(parts)],
+                   check=True)
+
+
 def make(name: str, volume: StoredVolume) -> None:
     with tempfile.TemporaryDirectory() as directory, Lab(
             directory, hosts=0, size=SIZE, grace="3s", stale_window="10m", bin_directory=built_from(volume.release),
@@ -68,13 +82,50 @@ def make(name: str, volume: StoredVolume) -> None:
             if volume.has_snapshots:
                 send(lab, volume.release)
             lab.stop_hosts()
-        lab.san.stop()
-        parts = [path.name for path in lab.san.directory.iterdir() if path.name == "lun" or path.suffix == ".json"]
-        subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--mtime=@0",
-                        "--file", FOLDER / f"{name}.tar.xz", "--directory", lab.san.directory, *sorted(parts)],
-                       check=True)
+        store(lab, name)
+
+
+def fill_up_and_crash(lab: Lab) -> dict[str, int]:
+    """Returns how many blocks each host has synced."""
+    blocks = {host.name: 0 for host in lab.hosts}
+    with ExitStack() as stack, ThreadPoolExecutor() as pool:
+        files = {host.name: stack.enter_context(doomed(host.mount / host.name)) for host in lab.hosts}
+        for name, file in itertools.cycle(files.items()):
+            offset, data = filling(name, blocks[name])
+            try:
+                os.pwrite(file, data, offset)
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+                break
+            os.fsync(file)
+            blocks[name] += 1
+        for file in files.values():
+            fallocate(file, PUNCH_HOLE | KEEP_SIZE, DISCARDED * MiB, MiB)
+            os.fsync(file)
+        try:
+            for name, file in files.items():
+                lab.san.fault("stall", name, where="inside", op="write")
+                pool.submit(os.pwrite, file, OVERWRITE, 0)
+            wait_until(lambda: len({command["host"] for command in lab.san.held()}) == 2, "both hosts' writes")
+        finally:
+            for host in lab.hosts:
+                host.kill()
+    lab.san.fault("power-cut", lose="everything")
+    lab.san.clear()
+    return blocks
+
+
+def make_full() -> None:
+    with tempfile.TemporaryDirectory() as directory, Lab(
+            directory, size=FULL_SIZE, grace="3s", stale_window="10m", bin_directory=built_from("c9a541fd"),
+            format_options=["--max-hosts", "4", "--max-files", "64"]) as lab:
+        (FOLDER / f"{FULL}.json").write_text(json.dumps(fill_up_and_crash(lab)) + "\n")
+        store(lab, FULL)
 
 
 if __name__ == "__main__":
-    for each in sys.argv[1:] or VOLUMES:
-        make(each, VOLUMES[each])
+    for each in sys.argv[1:] or [*VOLUMES, FULL]:
+        if each == FULL:
+            make_full()
+        else:
+            make(each, VOLUMES[each])

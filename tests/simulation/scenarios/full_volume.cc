@@ -155,6 +155,8 @@ SCENARIO(hosts_that_gather_the_last_blocks_leave_the_array_to_the_guests) {
   trace("overwrites took {} in the median, and {} at p99.7", format_duration(rest[rest.size() / 2]),
         format_duration(tail));
   require(tail < 2ms, "progress", "the p99.7 of overwrites was {}", format_duration(tail));
+  const auto slow = std::ranges::count_if(times, [](Duration time) { return time >= 2ms; });
+  require(slow <= 8, "progress", "{} overwrites took 2 ms or more", slow);
 }
 
 SCENARIO(the_last_region_gets_round_all_hungry_hosts) {
