@@ -43,6 +43,7 @@ The memory of a guest on a file has no byte of ours, so its ticket travels only 
 
 In one history a host dies. In the other its VM is first given a disk from other storage, and the host dies before the hook has heard of it. libvirt [calls no hook for that](bugs/disk-from-another-volume.md), and the disk's requests pass no daemon, so the LUN is the same in both.
 A recovery must boot the VM in the first, and must not in the second. Once the kept XML has such a disk, every recovery is refused. An independent review of the design looked for a way round this, and found none.
+The proof does not cover a disk from another volume or a LUN's copy, whose requests do pass a daemon. That is still a bug, L650.
 **It assumes** that unchanged VMs must be restarted, and that the operator's own lock driver for libvirt is not replaced. Test: `test_a_domain_is_not_booted_without_a_disk_that_it_has_just_got_from_other_storage`.
 
 ## An owner's copy has no limit
