@@ -11,6 +11,9 @@
 | A portal does not show the LUN | The mount failed. | That path is down, and not unfit. |
 | A name may have four sessions | `qualify` called the LUN unfit. | It races with those that fit, and hangs them up afterwards. |
 
+The first fix for a failing port tried only ports that were up at that moment. An independent test found that a notice takes the sound ones down
+first, and guests then got EIO. So a command now waits up to 10 s for a port that is logging in.
+
 `qualify` still moves only 32 KiB at a time, since a daemon now finds the limit by itself.
 
 **Test.** `tests/storage/test_array_habits.py`, `tests/guests/test_array_families.py`.

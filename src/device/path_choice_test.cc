@@ -253,6 +253,28 @@ TEST(FailingPort, FailsNoCommandThatAnotherCanCarryOut) {
   }
 }
 
+TEST(FailingPort, FailsNoCommandWhileAnotherIsLoggingIn) {
+  expect_guarded("failed_command_awaits_the_other_ports", [] {
+    DeviceRig rig({.login_time = 2s});
+    Device& device = rig.join("alpha", DeviceRig::key_of(1), 2);
+    rig.world.run_for(5s);
+    rig.array.inject({.effect = port_failure, .scope = {.portal = 2}});
+    rig.array.drop_connections({.portal = 1});
+    rig.world.run_for(1100ms);  // the host has noticed
+    return rig.write(device, 8, 1).has_value();
+  });
+}
+
+TEST(FailingPort, GivesItsErrorIfTheOtherStaysAway) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", DeviceRig::key_of(1), 2);
+  rig.array.inject({.effect = port_failure, .scope = {.portal = 2}});
+  rig.cut_off("alpha", 1);
+  const Instant start = rig.world.now();
+  EXPECT_TRUE(failed_with(rig.world.run(DeviceRig::first_byte(device, 8)), Code::io));
+  EXPECT_LT(rig.world.now() - start, 11s);
+}
+
 TEST(FailingPort, IsNotBlamedForWhatEveryPortFails) {
   DeviceRig rig;
   Device& device = rig.join("alpha", DeviceRig::key_of(1), 2);
