@@ -29,7 +29,7 @@ It saves memory while the guest keeps its disks and its locks. On a file the dae
 
 ## The monitor's `loadvm` on a disk that has no driver
 
-This is L375. The claim is that no host can know. Nobody but its author has tried to refute it yet.
+This is L375. The claim is that no host can know. A second reader found no difference either, but a refusal could narrow it: a host can see whether QEMU has a file open that holds saved memory.
 
 In one history a guest resets its disk, and later sets it up again, as at each boot between the firmware and the kernel. In the other, `loadvm` comes between those two, with memory that was saved during an earlier such gap. The first must be served, and the second refused.
 

@@ -36,6 +36,8 @@ The link [may exist only in QEMU's memory](bugs/overlay-without-locks.md), so th
 
 ## An old save is given a later guest's XML
 
+**This proof has fallen, and the bug is open.** The hook reads the save, whose header keeps the first XML's length, and [a design](bugs/restore-with-a-later-xml.md) uses that.
+
 The memory of a guest on a file has no byte of ours, so its ticket travels only in the save's XML. `virsh save-image-define` replaces that, and calls no hook. An old save with the later XML, and the later guest's own save, then bring the same word and make the same calls.
 **It assumes** that a restore needs no record outside its save. Test: `test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests`.
 

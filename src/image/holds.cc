@@ -242,7 +242,9 @@ Status Holds::check_is_no_outsider(const User& user) const {
                                 other.access == Access::exclusive &&
                                 other.token.process != user.token.process;
     if (!holds(other) && !serves_a_guest) continue;
-    const bool have_agreed = is_locking(user) && (serves_a_guest || has_a_lock(other));
+    // Such a server lets anybody write, but qemu-img would put another disk in its place.
+    const bool have_agreed = user.token.program == Program::qemu_tool && is_locking(user) &&
+                             (serves_a_guest || has_a_lock(other));
     if (have_agreed || !guard("running_guest_keeps_outsiders_off")) continue;
     return fail(Code::busy, "process {} of this host is using it as a disk; stop that guest first",
                 other.token.process.id);

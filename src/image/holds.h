@@ -50,7 +50,7 @@ class Holds {
   // Enters those, and shows a running guest's ticket in place of one that nobody can use.
   void record(LeaseRecord& lease, Tenure written_in) const;
   // Code::busy if `user` may not change the content, since a guest is running on it. Guests share a
-  // disk by their own choice, and QEMU's locks decide among all who take them.
+  // disk by their own choice, and QEMU's locks decide for qemu-io and QEMU's servers.
   Status check_is_no_outsider(const User& user) const;
   // These two are for guests with no locks. See lease/live_tickets.h.
   // Code::busy for a guest that boots beside one that may be migrating.

@@ -53,6 +53,7 @@ GUEST_TESTS = {
     "base_is_locked_before_a_read": "test_an_overlay_elsewhere_reads_nothing and 1",
     "former_disk_is_judged": "test_a_disk_that_has_become_a_base and True-True",
     "loaded_snapshot_is_no_boot": "test_a_qemu_that_starts_from_a_snapshot",
+    "growth_cuts_no_guests_write": "test_a_growth_does_not_cut_off",
     "migration_keeps_newcomers_out": "test_a_neighbour_of_a_source and boots and blockdev",
     "overwritten_guest_stays_stopped": "test_a_saved_guest_does_not_go_on_after_a_boot and False",
     "older_clone_is_another_history": "test_a_restart_onto_an_older_clone and stop and unused",

@@ -3,7 +3,7 @@
 import pytest
 from bare_qemu import blockdev
 from cast import create, name_successor, peek, vouch
-from mounted import MiB
+from mounted import MiB, run
 from test_arrivals import paused_target
 from test_stale_guests import assert_is_refused, images, migrated, with_and_without_locks, writing
 from test_tickets import both_ways, restore, save, tcp_address
@@ -14,7 +14,7 @@ def is_accepted(lab, path, ticket):
 
 
 @both_ways
-@pytest.mark.parametrize("writer", ["booted before", "booted after"])
+@pytest.mark.parametrize("writer", ["booted before", "booted after", "a tool"])
 def test_a_save_is_void_once_another_has_written_beside_its_qemu(cast, way, writer):
     lab = cast.lab()
     here, there = images(lab)
@@ -27,7 +27,14 @@ def test_a_save_is_void_once_another_has_written_beside_its_qemu(cast, way, writ
         return lab.atsfs("ticket", here, "--process", first.process.pid).stdout.strip()
 
     tickets = {ticket()}
-    writing(second or cast.qemu(disk), "B").quit()
+    if writer == "a tool":
+        tool = run("qemu-io", "-f", "raw", "-c", "write -P 66 1M 4k", here, check=False, timeout=120)
+        if way is blockdev:  # which keeps it open to write, and so holds it
+            assert tool.returncode != 0 and peek(here, MiB) == b"A"
+            return
+        assert tool.returncode == 0
+    else:
+        writing(second or cast.qemu(disk), "B").quit()
     tickets.add(ticket())
     assert not any(is_accepted(lab, here, each) for each in tickets)
     first.quit()

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bare_qemu import blockdev, vhost
@@ -72,6 +73,24 @@ def test_nor_does_a_tool_that_takes_locks_beside_a_guest_that_takes_none(cast):
     assert guest.reads("A", MiB)
 
 
+def test_a_growth_does_not_cut_off_a_longer_write_of_the_guest(cast):
+    lab = cast.lab(hosts=1)
+    image, = images(lab, "qcow2")
+    lab.atsfs("export", image, "--file", file := lab.directory / "file")
+    guest = writing(cast.qemu(blockdev(file, "qcow2")), "A", 0)
+    program, size = cast.holder(image), image.stat().st_size
+    program.do(f"os.ftruncate(f, {size + 512})")
+    stall = lab.san.fault("stall", op="write")
+    with ThreadPoolExecutor(1) as pool:
+        said = pool.submit(guest.request, "write -P 66 1M 512k")
+        lab.san.wait_until_held()
+        program.begin(f"answer = os.ftruncate(f, {size + 4096})")
+        assert not program.has_answered(3)
+        lab.san.clear(stall)
+    assert "failed" not in said.result() and program.answer() in ("EBUSY", None)
+    assert "failed" not in guest.request("read -P 66 1M 512k")
+
+
 def test_a_refused_program_keeps_no_guest_from_migrating(cast):
     lab = cast.lab()
     here, there = images(lab)
@@ -91,4 +110,6 @@ def test_a_disk_that_qemus_own_server_has_locked_is_kept_too(cast):
     cast.callback(server.send_signal, signal.SIGKILL)
     wait_until((lab.directory / "nbd").exists, "its socket", 120)
     run("qemu-io", "-f", "raw", "-c", "write -P 65 1M 4k", f"nbd+unix:///?socket={lab.directory}/nbd", timeout=120)
+    other = create(lab.directory / "other", size=2 * MiB)
+    assert run("qemu-img", "convert", "-n", "-S", "0", other, image, check=False, timeout=120).returncode != 0
     assert earlier.ask(CHANGES[0]) == "EBUSY" and peek(image, MiB) == b"A"
