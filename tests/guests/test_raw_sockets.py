@@ -15,6 +15,8 @@ __all__ = ["fleet"]
 def test_a_container_is_not_exported_on_a_socket(cast, format):
     lab = cast.lab(hosts=1)
     export = "export", create(lab.hosts[0].mount / "disk.raw", format), "--socket", lab.directory / "socket"
+    (lab.directory / "taken").write_text("a file")
+    assert lab.atsfs(*export[:-1], lab.directory / "taken", "--raw", check=False).returncode == 1
     refused = lab.atsfs(*export, check=False)
     assert refused.returncode == 1 and f"is {format}, and a socket serves only raw" in refused.stderr.lower()
     assert lab.hosts[0].call("exports") == []

@@ -70,13 +70,16 @@ Result<int> run(Options options) {
     served.owner = {user->pw_uid, user->pw_gid};
   }
 
-  if (options.is_raw && setxattr(served.image.c_str(), vhost::raw_attribute, "1", 1, 0) != 0)
-    return fail_with_errno(Code::io, "cannot note that {} is raw", served.image);
-
   Json request = to_json(served);
   request["command"] = "export";
   if (options.voucher.is_given()) TRY(options.voucher.give(served.image));
-  const Result<Json> exported = call_through_restarts(served.image, request);
+  const char* const image = served.image.c_str();
+  const bool notes_it = options.is_raw && getxattr(image, vhost::raw_attribute, nullptr, 0) < 0;
+  const Result<Json> exported =
+      notes_it && setxattr(image, vhost::raw_attribute, "1", 1, 0) != 0
+          ? Result<Json>(fail_with_errno(Code::io, "cannot note that {} is raw", served.image))
+          : call_through_restarts(served.image, request);
+  if (!exported && notes_it) removexattr(image, vhost::raw_attribute);
   if (!exported && options.voucher.is_given()) (void)cancel_handoff_here(served.image);
   TRY(exported);
   if (served.is_file) return announce_file(served);
