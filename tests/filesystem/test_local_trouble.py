@@ -424,7 +424,8 @@ def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, t
         mapper, = host.children("atsfs-rings") or [host.pid]
         flags = re.search(r"guest-ram.*?VmFlags:(.*?)\n", Path(f"/proc/{mapper}/smaps").read_text(), re.S)
         assert "lo" not in flags[1].split(), "the guest's memory must stay free to be swapped"
-        with traced(host, f"-qqyo{tmp_path}/trace", "--trace=close,close_range,dup2,dup3,munmap"):
+        assert without_guard or "guest-ram" not in Path(f"/proc/{host.pid}/maps").read_text()
+        with traced(host, f"-qqyo{tmp_path}/trace", "--trace=%desc,munmap"):
             connection.close()
             wait_until(lambda: host.call("exports")[0]["state"] == "idle", "the guest to be missed")
             # The daemon has a copy until its keeper has closed one.
@@ -432,7 +433,8 @@ def test_a_dead_guests_memory_is_not_freed_on_the_daemons_own_thread(make_lab, t
             wait_until(lambda: "closer" not in threads(host.pid), "the freeing")
             assert "guest-ram" not in Path(f"/proc/{host.pid}/maps").read_text() and host.state()
     calls = (tmp_path / "trace").read_text().splitlines()
-    drops = [call for call in calls if re.search(rf"guest-ram|^close_range|^munmap\(\w+, {size}\)", call)]
+    frees = rf"^(close|dup[23]|mmap|fallocate|ftruncate)\(.*guest-ram|^close_range|^munmap\(\w+, {size}\)"
+    drops = [call for call in calls if re.search(frees, call)]
     assert calls and bool(drops) == bool(without_guard), drops
 
 
