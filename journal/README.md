@@ -252,4 +252,5 @@ The reviewers and testers that the journal mentions were models.
 - [A second reading of the tests that raced, and of the others changed from 1c06c9fa to e4a69074](reviews/changed-tests-of-races.md)
 - [A second reading of what damage excuses in the simulation](reviews/changed-checkers-of-damage.md)
 - [A second reading of the tests of notes and names](reviews/changed-tests-of-notes-and-names.md)
+- [A second reading of the tests that changed with one format and the gate](reviews/changed-tests-of-one-format.md)
 - [What atsfs promises](reviews/promises-by-an-outsider.md)
