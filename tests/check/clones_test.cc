@@ -20,6 +20,7 @@ class ClonesOnDisk : public testing::Test, public Scene {
     return must(run(snapshots.clone({image, "base", root_directory, std::move(name), {0644}})));
   }
   void delete_the_templates() {
+    for (const FileId file : {a, middle}) must(run(volume(0).snapshots().remove(file, "base")));
     for (const char* name : {"a.raw", "middle"}) must(run(volume(0).unlink(root_directory, name)));
     run_for(1min);
   }

@@ -18,7 +18,10 @@ def test_an_old_snapshot_that_is_in_use_stops_no_backup(cast, tmp_path):
 
 def test_a_guest_that_was_left_frozen_is_thawed_by_the_next_night(here, tmp_path):
     operator, frozen = Operator(here, tmp_path), tmp_path / "frozen"
-    (operator.tools / "virsh").write_text(f"#!/bin/sh\n[ $1 = domfsthaw ] && exec rmdir {frozen}\nmkdir {frozen}")
+    (operator.tools / "virsh").write_text(f"""#!/bin/sh
+[ $1 = domblklist ] && exec cat {operator.tools}/disks
+[ $1 = domfsthaw ] && exec rmdir {frozen}
+mkdir {frozen}""")
     frozen.mkdir()
     assert operator.night() != 0 and not frozen.exists()
     operator.has_a_good_night()
