@@ -30,3 +30,9 @@ CI keeps only the end of a run's output. The last failure of a libvirt test left
 
 A fixed seed did not fix their inputs: two runs of `stream_fuzz` ended with different corpora, also with fixed addresses. With libFuzzer's own search for leaks off as well, pairs of short runs ended with the same corpus for every fuzzer but that of vhost-user.
 Three fuzzers ran for 20 s, and so did less on a busy machine. They now make about as many runs as 20 s of a processor gave them at their start.
+
+## The first runs
+
+- The first `--all` was stopped after 423 tests, none of which had failed. The lint had booked every reserved core, so it waited for the guide, and all other computing waited behind it. With its new recorded cost it books four.
+- The first gate took 1,123 s beside other work, with an empty cache of the lint and no recorded costs for hundreds of tests. Its 40 failures had [two causes](bugs/two-tests-aged-in-a-merge.md).
+  It used 16,400 s of processor time, a quarter of it for the lint. The costs are now that run's.
