@@ -34,5 +34,6 @@ Three fuzzers ran for 20 s, and so did less on a busy machine. They now make abo
 ## The first runs
 
 - The first `--all` was stopped after 423 tests, none of which had failed. The lint had booked every reserved core, so it waited for the guide, and all other computing waited behind it. With its new recorded cost it books four.
-- The first gate took 1,123 s beside other work, with an empty cache of the lint and no recorded costs for hundreds of tests. Its 40 failures had [two causes](bugs/two-tests-aged-in-a-merge.md).
+- The first gate took 1,123 s beside other work, with an empty cache of the lint and no recorded costs for hundreds of tests. Its 40 failures were of [two aged tests](bugs/two-tests-aged-in-a-merge.md).
   It used 16,400 s of processor time, a quarter of it for the lint. The costs are now that run's.
+- The second gate passed in 698 s on 32 cores, with nothing else running and the lint's passes cached.

@@ -388,7 +388,7 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Faults of tests
 
-- [Two tests relied on what had just changed](two-tests-aged-in-a-merge.md)
+- [Three tests relied on what had just changed](two-tests-aged-in-a-merge.md)
 - [Three tests judged by shares of a processor](tests-judged-by-processor-time.md)
 - [The guide's test failed although every step had passed](the-guide-had-a-stopwatch.md)
 - [A test saved its guest before the hook had noted the ticket](test-saves-before-the-hook-has-marked.md)

@@ -205,6 +205,7 @@ class Image(contextlib.AbstractContextManager):
             with self._request("start_qemu"):
                 if code := int(qemu.stdout.readline()):
                     raise OSError(code, "cannot lock byte 100")
+            self._which_guest = ("--process", str(qemu.pid))
             yield self
 
     def as_a_guest(self):
@@ -278,9 +279,11 @@ class Image(contextlib.AbstractContextManager):
         with self._request("handoff", target=successor, result=(through or self.mount).recorder.host):
             run_atsfs("handoff", path, "--to", successor, *options)
 
+    _which_guest = ()  # the ticket of a running guest with locks is asked for by its process
+
     def ticket(self):
         with self.mount.recorder.request("ticket", path=self.path, result=self.handle):
-            return run_atsfs("ticket", f"{self.mount.mountpoint}/{self.path}").strip()
+            return run_atsfs("ticket", f"{self.mount.mountpoint}/{self.path}", *self._which_guest).strip()
 
     def vouch_on(self, mount, *word):
         """Names that host, and leaves this guest's ticket for the next QEMU to arrive there."""
