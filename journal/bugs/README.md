@@ -329,6 +329,7 @@ Below, each is in one family, and the largest family comes first. The families a
 
 ## Format and qualify
 
+- [`qualify` no longer listed the names that an array must admit](qualify-lost-its-list-of-names.md)
 - [`format` takes a LUN for blank if three places are](format-reads-three-places.md)
 - [A forced format destroyed a volume that was mounted while it waited](format-waits-and-destroys-a-mounted-volume.md)
 - [`format` destroyed a volume whose start was wiped, with no `--force`](format-without-force-destroys-a-volume.md)

@@ -13,7 +13,8 @@ constexpr uint64_t step_bytes = min_transfer_bytes;
 
 Task<Status> Initiator::connect() {
   if (Status status = co_await path_->connect(); !status) {
-    co_return fail(status.error().code, "{}: {}", path_->name(), status.error().message);
+    const auto& [code, message, cause] = status.error();
+    co_return fail(Error{code, fmt::format("{}: {}", path_->name(), message), cause});
   }
   co_await send(scsi::test_unit_ready());  // takes the news that greets a session
   co_return ok();
