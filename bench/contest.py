@@ -12,7 +12,8 @@ from pathlib import Path
 from subjects import SUBJECTS, Setting, Subject, in_parallel
 
 OURS = ("baseline", "previous", "atsfs")
-EVERYONE = ("direct", "thick", "qcow2", *OURS)
+SERVERS = ("thick", "qcow2", *OURS)
+EVERYONE = ("direct", *SERVERS)
 SETTLING_SECONDS = 1  # for the work that starting leaves behind
 
 
@@ -117,13 +118,15 @@ class Contest:
     def in_order(self, subjects):
         return subjects[:: -1 if self.round % 2 else 1]
 
-    def measure(self, subject, streams_by_host, seconds, meanwhile=None, doomed=(), quitting=()):
+    def measure(self, subject, streams_by_host, seconds, meanwhile=None, doomed=(), quitting=(), afterwards=None):
         """Sends the traffic and then reads back what it wrote, on the hosts that are still there."""
         hosts = streams_by_host.keys() - doomed
         before, disturbance = subject.counters(hosts), Disturbance(subject)
         traffic = subject.crowd.run(
             streams_by_host, seconds, self.round, meanwhile, doomed, quitting
         )
+        if afterwards:
+            afterwards()
         self.note_worst(subject, disturbance.end())
         counters = {name: value - before[name] for name, value in subject.counters(hosts).items()}
         complaints = subject.crowd.verify(hosts - set(quitting))

@@ -78,9 +78,9 @@ class Crowd(ExitStack):
             time.sleep(START_DELAY_NS / 1e9)
             meanwhile()
         traffic = {}
-        for answer in self._receive(streams_by_host.keys() - doomed).values():
+        for host, answer in self._receive(streams_by_host.keys() - doomed).items():
             for name, outcome in answer.items():
-                traffic.setdefault(name, Traffic([])).outcomes.append(outcome)
+                traffic.setdefault(name, Traffic([])).outcomes.append(outcome | {"host": host})
         return traffic
 
     def verify(self, hosts):

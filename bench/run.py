@@ -32,6 +32,7 @@ import scenarios_reserve
 import scenarios_small_writes
 import scenarios_snapshots
 import scenarios_tails
+import scenarios_time_spent
 from contest import Contest
 from older_programs import built_from
 from subjects import SUBJECTS
@@ -50,6 +51,7 @@ SCENARIOS = {
     "storm-volatile": (scenarios_growth.storm_volatile, FRONT_ENDS, LATENCIES),
     "storm-failing": (scenarios_growth.storm_failing, FRONT_ENDS, LATENCIES),
     "storm-short": (scenarios_growth.storm_short, FRONT_ENDS, LATENCIES),
+    "time-spent": (scenarios_time_spent.time_spent, FRONT_ENDS, LATENCIES),
     "round-trips": (scenarios_image.round_trips, FRONT_ENDS, ["20ms"]),
     "growth": (scenarios_growth.growth, FRONT_ENDS, LATENCIES),
     "one-image": (scenarios_image.one_image, FRONT_ENDS, LATENCIES),
@@ -58,6 +60,9 @@ SCENARIOS = {
     "small-writes": (scenarios_small_writes.small_writes, ["fuse", "file"], LATENCIES),
     "host": (scenarios_host.host, FRONT_ENDS, LATENCIES),
     "host-two-keys": (scenarios_host.host_with_two_keys, FRONT_ENDS, LATENCIES),
+    "host-five-keys": (scenarios_host.host_with_five_keys, FRONT_ENDS, LATENCIES),
+    "database": (scenarios_host.database, FRONT_ENDS, LATENCIES),
+    "idle-guests": (scenarios_host.idle_guests, FRONT_ENDS, LATENCIES),
     "multipath": (scenarios_kernel.multipath, ["fuse", "vhost"], LATENCIES),
     "multipath-threads": (scenarios_kernel.multipath_threads, ["fuse", "vhost"], LATENCIES),
     "fleet": (scenarios_fleet.calm_fleet, FRONT_ENDS, LATENCIES),

@@ -3,7 +3,7 @@
 import time
 from functools import partial
 
-from contest import EVERYONE, OURS, SETTLING_SECONDS
+from contest import EVERYONE, OURS, SERVERS, SETTLING_SECONDS, Measured
 from guests import Convoy
 from scenarios_fleet import STARTERS_PER_VICTIM, Outage
 from subjects import MIB, image_name
@@ -31,6 +31,14 @@ def claim_figures(counters):
         "pool_waits": counters["pool_waits"],
         "maps_read_kib": counters["map_cache_bytes"] / 1024,
     }
+
+
+def cpu_figures(measured: Measured) -> dict[str, float]:
+    """The bystanders' servers and requests count too."""
+    if "cpu_seconds" not in measured.counters:
+        return {}
+    answered = sum(traffic.latencies().answered for traffic in measured.traffic.values())
+    return {"cpu_us": measured.counters["cpu_seconds"] / answered * 1e6}
 
 
 class Storm:
@@ -82,6 +90,7 @@ def storm(contest, names=EVERYONE, array_options={}, **changes):
                 **measured.percentiles("grow"),
                 bystander_p99_ms=measured.p99("stand by"),
                 commands_per_write=plan.commands_per_write(measured),
+                **cpu_figures(measured),
                 sends_flushes=subject.crowd.sees_write_cache,
                 **claim_figures(measured.counters),
             )
@@ -89,34 +98,34 @@ def storm(contest, names=EVERYONE, array_options={}, **changes):
 
 def storm_99(contest):
     """The storm on a volume that is 99% full."""
-    storm(contest, ("thick", *OURS), percent_full=99)
+    storm(contest, SERVERS, percent_full=99)
 
 
 def storm_cold(contest):
     """The storm all over images that have just been opened, whose maps are not in memory."""
-    storm(contest, ("thick", *OURS), cold_maps=True)
+    storm(contest, SERVERS, cold_maps=True)
 
 
 def storm_volatile(contest):
     """The storm on an array with a volatile cache, where every fsync is a flush."""
-    storm(contest, ("direct", "thick", *OURS), cache="volatile")
+    storm(contest, cache="volatile")
 
 
 def storm_no_fua(contest):
     """The storm on an array that reports no cache and has no FUA, as Linux LIO does."""
-    storm(contest, ("direct", "thick", *OURS), {"no_fua": True})
+    storm(contest, EVERYONE, {"no_fua": True})
 
 
 def storm_short(contest):
     """The storm on an array that serves 60,000 commands a second, for all hosts together."""
-    storm(contest, ("thick", *OURS), {"command_rate": SHORT_ARRAY_COMMANDS})
+    storm(contest, SERVERS, {"command_rate": SHORT_ARRAY_COMMANDS})
 
 
 def storm_failing(contest):
     """The storm, in the seconds when a growing host that has failed is taken over."""
     grace = contest.scaled(3, 2)
     plan = Storm(contest, seconds=grace + 2)
-    with contest.subjects(("thick", *OURS), **plan.setting, grace=f"{grace}s") as subjects:
+    with contest.subjects(SERVERS, **plan.setting, grace=f"{grace}s") as subjects:
         for subject in contest.turns(subjects):
             if subject.name in OURS:
                 outage = Outage(plan, subject, [0], stalls_first=contest.round % 2)
@@ -148,7 +157,7 @@ def storm_busy(contest):
         "fresh_blocks": plan.setting["fresh_blocks"] * BUSY_HOST_RATE // STORM_RATE,
     }
     watched = {0: {"busy grow": growing(rate=BUSY_HOST_RATE)}}
-    with contest.subjects(("thick", *OURS), **setting) as subjects:
+    with contest.subjects(SERVERS, **setting) as subjects:
         for subject in contest.turns(subjects):
             flat_out = contest.measure(subject, serve(depth=32), plan.seconds / 4)
             ceiling = flat_out.traffic["serve"].rate()

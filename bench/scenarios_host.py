@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass, field
 
-from contest import OURS, Contest
+from contest import EVERYONE, Contest
+from scenarios_growth import cpu_figures
 from subjects import MIB, WHOLE_BLOCKS
 
 GUEST_COUNTS = (1, 4, 8, 16)
@@ -82,6 +83,27 @@ def host_with_two_keys(contest: Contest) -> None:
     host(contest, sessions=2)
 
 
+def host_with_five_keys(contest: Contest) -> None:
+    """The same on five sessions, which is what each of 48 hosts has."""
+    host(contest, sessions=5)
+
+
+def database(contest: Contest) -> None:
+    """One guest that waits for each request, and flushes each write."""
+    stream = {"reads": 2, "overwrites": 1, "flushed": 1, "depth": 1}
+    run_trials(contest, [Trial("database", [stream])], None)
+
+
+def idle_guests(contest: Contest) -> None:
+    """125 guests on one host, which send three requests a second each."""
+    guests, seconds = contest.scaled((125, 4), (8, 1))
+    stream = SMALL_WORKS["mix"] | {"images": list(range(guests)), "rate": 3 * guests}
+    with contest.subjects(EVERYONE, images=guests, fresh_blocks=100) as subjects:
+        for subject in contest.turns(subjects):
+            measured = contest.measure(subject, {0: {"idle": stream}}, seconds)
+            contest.record(subject, **measured.percentiles("idle"), **cpu_figures(measured))
+
+
 def planned_mib(trials, guests):
     """What the array will have to hold. It is slower once it has to find more memory."""
     streams = [stream for trial in trials for stream in trial.streams]
@@ -107,7 +129,7 @@ def run_trials(contest, trials, sessions):
         "fresh_blocks": spare_blocks + sum(trial.streams[0].get("limit", 0) for trial in trials),
     }
     for _ in contest.rounds():
-        with contest.subjects(("direct", "thick", *OURS), **setting) as subjects:
+        with contest.subjects(EVERYONE, **setting) as subjects:
             for trial, cast in zip(trials, casts):
                 for subject in contest.in_order(subjects):
                     contest.record(subject, **run_trial(contest, subject, trial, cast))

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from crowd import Crowd
 from lab import Lab
+from processor_time import Processes
 from san import San
 from storage_daemon import StorageDaemon
 
@@ -65,10 +66,6 @@ def image_name(number):
     return f"image-{number + 1:04}.raw"
 
 
-def cpu_seconds(pid):
-    return time.clock_gettime(~pid << 3 | 2)  # the clock that clock_getcpuclockid(3) names
-
-
 def in_parallel(work, items, threads=64):
     with ThreadPoolExecutor(max_workers=threads) as pool:
         return list(pool.map(work, items))
@@ -109,9 +106,11 @@ class Subject(ExitStack):
 
     def counters(self, hosts):
         """Sums over the servers on `hosts`."""
-        total = Counter()
+        total, processes = Counter(), Processes()
         for host in set(map(self.server_of, hosts)):
             total.update(self.counters_of(host))
+            if servers := self.server_pids(host):
+                total["cpu_seconds"] += processes.cpu_seconds(servers)
         return total
 
     def commands(self):
@@ -134,6 +133,9 @@ class Subject(ExitStack):
 
     def server_of(self, host):
         return host
+
+    def server_pids(self, host: int) -> list[int]:
+        return []
 
     def counters_of(self, host):
         return {}
@@ -171,6 +173,7 @@ class Direct(Subject):
             latency=self.setting.latency,
             cache=self.setting.cache,
             audit="off",
+            polls=True,
             **self.setting.array_options,
         )
         self.array = self.enter_context(array)
@@ -200,8 +203,8 @@ class Thick(Direct):
     def array_and_server(self):
         return [self.array.pid, self.daemons[0][0].process.pid]
 
-    def counters_of(self, host):
-        return {"cpu_seconds": sum(cpu_seconds(each.process.pid) for each in self.daemons[host])}
+    def server_pids(self, host: int) -> list[int]:
+        return [each.process.pid for each in self.daemons[host]]
 
     def provide_image(self, host, number):
         daemons, index = self.daemons[host], number % self.setting.images
@@ -264,7 +267,7 @@ class Atsfs(Subject):
                 cache=setting.cache,
                 format_options=options.format_option,
                 mount_options=options.mount_option,
-                san_options={"audit": "off", **setting.array_options},
+                san_options={"audit": "off", "polls": True, **setting.array_options},
                 bin_directory=self.programs,
                 sessions=None if self.name in options.older_programs else sessions,
                 before_mount=self.age if setting.percent_full else None,
@@ -303,9 +306,11 @@ class Atsfs(Subject):
     def host(self, number):
         return self.lab.hosts[self.server_of(number)]
 
+    def server_pids(self, host: int) -> list[int]:
+        return [self.host(host).pid]
+
     def counters_of(self, host):
-        host = self.host(host)
-        return {**host.counters(), "cpu_seconds": cpu_seconds(host.pid)}
+        return self.host(host).counters()
 
     def rest(self):
         wait_for_reserve([host for host in self.lab.hosts if host.is_running()])

@@ -52,7 +52,8 @@ def budget(by_subject, figure):
     return [MEMORY_MIB + MEMORY_MIB_PER_WORKER * count for count in workers]
 
 
-EXPORTS_RATES = {"reads_16": 1.5, "overwrites_16": 1.5, "first_writes_16": 1}  # to thick's
+EXPORTS_RATES = {"reads_16": 1.4, "overwrites_16": 1.7, "first_writes_16": 1.1}  # to thick's
+FIVE_KEYS_RATES = {"reads_16": 1.1, "overwrites_16": 1.3, "first_writes_16": 1}
 
 
 def host_targets():
@@ -72,6 +73,7 @@ def host_targets():
     for figure, work in {"large_reads": "1 MiB reads", "growth": "sequential growth"}.items():
         title = f"One host, guests: 8, {work}, MiB/s"
         yield rate("host", title, figure, "direct", only_with="vhost")
+        yield rate("host", title, figure, "thick", 0.95, only_with="vhost")
         for front_end in ("fuse", "file"):
             yield rate("host", title, figure, "thick", 1, only_with=front_end)
     for work in ("reads", "overwrites"):
@@ -115,11 +117,13 @@ BAD_DAYS = [
 TARGETS = [
     *(
         cost("storm", "The number: first write + fsync, p99 ms", "p99_ms", "thick", bound, only_with=setting)
-        for setting, bound in {"vhost 200us": 1, "file 200us": 0.9, "fuse 200us": 0.9, "1ms": 1}.items()
+        for setting, bound in {"vhost 200us": 0.9, "file 200us": 0.9, "fuse 200us": 0.9, "1ms": 1}.items()
     ),
     cost("storm", "The number, against the previous version", "p99_ms", "previous", 1),
     cost("storm", "The number, against the bare LUN", "p99_ms", "direct"),
     cost("storm", "Storm, the array's commands for each first write", "commands_per_write", bound=3.2),
+    cost("storm", "Storm, CPU us for a request", "cpu_us", "thick", 1),
+    cost("time-spent", "1,500 first writes in a row, until the last of 40 hosts ends, s", "job_last_s", "thick"),
     cost("storm", "Storm, p99.9 ms", "p999_ms", "thick", 2),
     cost("storm", "Storm, bystanders' p99 ms", "bystander_p99_ms", "thick", 1.1),
     rate("storm", "Storm, regions claimed", "claims", bound=1),
@@ -148,6 +152,13 @@ TARGETS = [
     rate("one-image", "One image, first writes/s", "first_writes", "qcow2", 3),
     rate("one-image", "One image, first writes/s", "first_writes", "stock-qcow2"),
     *host_targets(),
+    *(
+        rate("host-five-keys", f"One host with five keys, {figure[:-3].replace('_', ' ')}/s", figure, "thick", bound)
+        for figure, bound in FIVE_KEYS_RATES.items()
+    ),
+    rate("database", "A database at depth 1, requests/s", "database", "thick"),
+    cost("idle-guests", "125 mostly idle guests, p99 ms", "p99_ms", "thick"),
+    cost("idle-guests", "CPU us for each of their requests", "cpu_us", "thick"),
     *(replace(row, scenario="host-two-keys", title=f"{row.title}, two keys", bound=None) for row in host_targets()),
     *multipath_targets("multipath", "rings", 0.8),
     *multipath_targets("multipath-threads", "threads", None),
@@ -209,7 +220,7 @@ TARGETS = [
     cost("storm-snapshots", "The number just after a snapshot, p99 ms", "p99_ms", "overlay", 0.5),
     cost("storm-snapshots", "Blocks zeroed meanwhile", "blocks_zeroed"),
     cost("storm-clones", "The number on fresh clones, p99 ms", "p99_ms", "thick", 1.25),
-    cost("storm-clones", "The number on fresh clones, p99 ms", "p99_ms", "overlay", 0.5),
+    cost("storm-clones", "The number on fresh clones, p99 ms", "p99_ms", "overlay", 0.42),
     cost("clone", "A snapshot of a full 4 TiB under load, ms", "snapshot_ms", bound=100),
     cost("clone", "Its first clone, ms", "first_clone_ms", bound=100),
     cost("clone", "A later one, from another host, ms", "later_clone_ms", bound=100),

@@ -28,6 +28,9 @@ struct TargetConfig {
   bool drops_high_byte_of_lun = false;  // as SPDK does, so that LUN 256 is LUN 0
   bool allows_digests = false;
   bool varied_manner = false;  // each connection draws a Manner of its own
+  // It spares a busy session its thread's wake-ups, and costs a core for each. So it is off, and is
+  // for benchmarks: journal/mending-the-benchmark.md.
+  bool polls_under_load = false;
 };
 
 // RFC 7143's defaults, until the initiator offers something else.

@@ -211,6 +211,8 @@ CLI::App* add_serve(CLI::App& app, ServeOptions& options) {
       "Use digests if the initiator prefers them, as LIO does (default), or none, as tgt");
   serve.add_flag("--varied-manner", options.target.varied_manner,
                  "Each connection draws its iSCSI terms and ways at random");
+  serve.add_flag("--polls", options.target.polls_under_load,
+                 "A session's thread does not sleep while it has eight commands or more");
   add_personality(serve, options.array);
   return &serve;
 }

@@ -20,7 +20,7 @@ uint64_t late_steps();
 // While it exists, it gets the timers that its thread sets.
 class ThreadTimers {
  public:
-  ThreadTimers();
+  explicit ThreadTimers(bool polls_under_load);
   ThreadTimers(const ThreadTimers&) = delete;
   ~ThreadTimers();
 
@@ -30,7 +30,10 @@ class ThreadTimers {
   void wait(std::span<pollfd> descriptors, Duration limit);
 
  private:
+  const bool polls_under_load_;
   TimerQueue queue_;
+  size_t pending_ = 0;
+  Instant loaded_until_;
   bool counted_ = false;  // among the threads that have timers
   Duration lateness_{};   // the median of how late this thread wakes
 };

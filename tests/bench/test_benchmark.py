@@ -25,6 +25,7 @@ def run_benchmark(*arguments):
         "storm-snapshots,many-snapshots,night,volume-fills",
         "storm-clones,clone,many-clones,clone-reads",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
+        "time-spent,database,idle-guests",
         "host,storm-cold,storm-volatile,checkpoints",
         # It offers half of the rate that it has just reached, so its share of the cores must not change.
         pytest.param("storm-busy,storm", marks=pytest.mark.alone),
