@@ -83,6 +83,7 @@ class Subject(ExitStack):
         super().__init__()
         self.name, self.directory, self.setting, self.options = name, directory, setting, options
         self.front_end, self.url = setting.front_end, ""
+        self.array: San
         self.crowd = Crowd(options.programs / "atsfs-load")
         self.openings = 0
 

@@ -25,7 +25,7 @@ def threads_waiting_for_a_page(host):
     proxies = (Path(f"/proc/{proxy}") for proxy in host.children("atsfs-answers"))
     for thread in (*Path(f"/proc/{host.pid}/task").iterdir(), *proxies):
         with contextlib.suppress(OSError):
-            if "folio_wait" in (thread / "wchan").read_text():
+            if (thread / "wchan").read_text().startswith(("folio_wait", "folio_lock", "__folio_lock")):
                 names.append((thread / "comm").read_text().strip())
     return names
 

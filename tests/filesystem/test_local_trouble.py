@@ -4,6 +4,7 @@ A test shows that the daemon goes on while the trouble still lasts, and so needs
 """
 
 import contextlib
+import errno
 import fcntl
 import itertools
 import os
@@ -146,7 +147,12 @@ def among_too_many(connection, path, bomb):
 
 def as_urgent_data(connection, path, bomb):
     rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", bomb.fileno()))]
-    connection.sendmsg([b"."], rights, socket.MSG_OOB)
+    try:
+        connection.sendmsg([b"."], rights, socket.MSG_OOB)
+    except OSError as error:
+        if error.errno != errno.EOPNOTSUPP:
+            raise
+        pytest.skip("this kernel has no CONFIG_AF_UNIX_OOB, so nobody can send urgent data")
     connection.sendall(bytes(12))
 
 
