@@ -19,6 +19,8 @@ wait is not killable, calls hang until the next daemon starts. Only a third proc
 `test_a_new_daemon_ends_the_file_exports_of_a_killed_keeper` and
 `test_a_new_daemon_ends_a_mount_that_only_a_stuck_process_holds`. Without the fix each hangs.
 `test_a_file_export_gives_errors_before_a_killed_keeper_is_replaced` is expected to fail.
+On Linux 6.18 the first test meets the open case in every run: the child has its SIGKILL, and stays in `folio_lock`. Only then does that test count as an expected failure.
+Giving the child a clone of the device, so that the requests which the daemon had read would end with it, did not help.
 
 **Cost.** Three system calls for each notice, and 3 s for such a start. A daemon that is not root cannot abort the old
 mount, and only detaches it.

@@ -1,10 +1,12 @@
 """What can come between one daemon and the next: other mounts, new names, damage, and no daemon at all."""
 
+import contextlib
 import os
 import re
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cast import abort_mount, comes_true, create, fence, outcome
@@ -172,6 +174,16 @@ def test_no_restart_believes_a_copy_that_a_grow_has_left_ahead(cast):
     assert host.start(wait=False).wait_for_exit() == 1 and "its copy is intact" in host.log_tail(1)
 
 
+def has_a_killed_child_that_cannot_end(host):
+    """It has its SIGKILL, and the kernel keeps it waiting for a page all the same."""
+    def is_one(process):
+        with contextlib.suppress(OSError):
+            pending = int(re.search(r"ShdPnd:\s+(\w+)", (process / "status").read_text())[1], 16)
+            return (str(host.mount) in (process / "cmdline").read_text() and pending >> signal.SIGKILL - 1 & 1
+                    and "folio_lock" in (process / "wchan").read_text())
+    return any(map(is_one, Path("/proc").glob("[0-9]*")))
+
+
 def test_a_mount_with_neither_daemon_nor_keeper_gives_errors(cast):
     lab = cast.lab(hosts=1)
     host, = lab.hosts
@@ -183,7 +195,10 @@ def test_a_mount_with_neither_daemon_nor_keeper_gives_errors(cast):
     time.sleep(2)
     for process in (host.pid, *host.keepers()):
         os.kill(process, signal.SIGKILL)
-    assert reader.has_answered(8), "the call hangs"
+    has_answered = reader.has_answered(8)
+    if not has_answered and has_a_killed_child_that_cannot_end(host):
+        pytest.xfail("D16: on this kernel no signal ends the child's wait")
+    assert has_answered, "the call hangs"
 
 
 def test_a_file_export_with_neither_daemon_nor_keeper_gives_errors(cast):
