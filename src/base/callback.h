@@ -55,12 +55,12 @@ struct Detached {
 };
 
 // co_await started_by([&](std::coroutine_handle<> self) { ... }): for a coroutine that uses the
-// data path. `start` sees to it that `self` is resumed, or returns false if there is no need.
+// data path. `start` sees to it that `self` is resumed, which it may do as its last step.
 template <typename Start>
 auto started_by(Start start) {
   struct Awaiter : std::suspend_always {
     Start start;
-    auto await_suspend(std::coroutine_handle<> self) { return start(self); }
+    void await_suspend(std::coroutine_handle<> self) { start(self); }
   };
   return Awaiter{{}, start};
 }

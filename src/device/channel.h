@@ -2,28 +2,37 @@
 // the core's business.
 //
 // Invariants:
-// - When a call returns, no copy of its command can still land, unless the Device is fenced.
-// - True means all that the Device's own call would mean. After false, ask the Device.
+// - When a Transfer ends, no copy of its command can still land, unless the Device is fenced.
+// - `is_done` means all that the Device's own call would mean. Without it, ask the Device.
 // - A write that has succeeded is durable: it had FUA, or a flush has followed it.
 #pragma once
 
 #include "base/buffers.h"
+#include "base/callback.h"
 #include "base/threads.h"
 
 namespace atsfs {
+
+struct Transfer {
+  Sector first;
+  Buffers data;
+  bool is_write = false;
+  bool is_steady = false;  // nobody changes a write's data meanwhile
+  bool is_done = false;
+  std::coroutine_handle<> waiter{};
+};
 
 class Channel {
  public:
   virtual ~Channel() = default;
 
-  // From any thread.
+  // From any thread. The last two are hints.
   virtual Runtime& runtime() const = 0;
   virtual bool takes_reads(uint64_t bytes) const = 0;
   virtual bool takes_writes(uint64_t bytes) const = 0;
 
-  // From the worker's.
-  virtual Task<bool> read(Sector first, Buffers into) = 0;
-  virtual Task<bool> write(Sector first, Buffers from) = 0;
+  // From the worker's. It resumes the waiter there, perhaps within this call.
+  virtual void start(Transfer& transfer) = 0;
 };
 
 }  // namespace atsfs

@@ -58,14 +58,17 @@ void RecentChanges::Log::add_ended(const Entry& entry) {
   forgotten_through = std::max(forgotten_through, oldest.ended);
 }
 
-Buffers RecentChanges::Change::steady(Buffers content) {
+Buffers RecentChanges::Change::steady(Buffers content, bool is_steady) {
   const std::span first(static_cast<const uint8_t*>(content[0].iov_base), content[0].iov_len);
   const size_t bytes = std::min(first.size() / sector_bytes, most_hashed_sectors) * sector_bytes;
   const bool is_chosen = log_.in_flight.size() <= most_writes_read ||
                          ++log_.writes_begun % writes_for_each_witness == 0;
   if (!is_chosen || bytes == 0 || content.size() >= IOV_MAX) return content;
+  first_sectors_ = first.first(bytes);
+  if (is_steady) return content;
   copy_ = std::make_unique_for_overwrite<uint8_t[]>(bytes);
-  std::ranges::copy(first.first(bytes), copy_.get());
+  std::ranges::copy(first_sectors_, copy_.get());
+  first_sectors_ = {copy_.get(), bytes};
   pieces_.reserve(content.size() + 1);
   pieces_.push_back({copy_.get(), bytes});
   if (first.size() > bytes) pieces_.push_back(as_iovec(first.subspan(bytes)));

@@ -46,9 +46,9 @@ class RecentChanges {
     ~Change();
 
     // What to send in place of `content`. A guest may change its memory in flight, so a witness's
-    // first sectors go from a copy.
-    Buffers steady(Buffers content);
-    void note_written() { make_witness({copy_.get(), copy_ ? pieces_[0].iov_len : 0}); }
+    // first sectors go from a copy, unless the content `is_steady`.
+    Buffers steady(Buffers content, bool is_steady = false);
+    void note_written() { make_witness(first_sectors_); }
 
    private:
     friend class RecentChanges;
@@ -60,6 +60,7 @@ class RecentChanges {
     Log& log_;
     Entry entry_;
     std::optional<ChangeTrail::Place> place_;
+    std::span<const uint8_t> first_sectors_;
     std::unique_ptr<uint8_t[]> copy_;
     std::vector<iovec> pieces_;
   };

@@ -70,6 +70,14 @@ class Submission {
 
  private:
   friend class GuestDisk;
+
+  void on_served();
+
+  GuestDisk* disk_ = nullptr;
+  GuestRequest* served_ = nullptr;  // `request`, or that of a caller of submit()
+  GuestIo access_;
+  Callback next_;
+  Instant started_;
 };
 
 // It is made and destroyed on the core, when no request is running.
@@ -92,12 +100,16 @@ class GuestDisk {
   Task<Status> submit(ThreadId thread, GuestRequest& request, Handle& handle);
 
  private:
-  Task<Status> serve_from_worker(ThreadId worker, GuestRequest& request, FrontEnd& front_end);
-  Detached serve_for(Submission& submission);
+  friend Submission;
+
+  Task<Status> serve_from_worker(GuestRequest& request, FrontEnd& front_end);
+  void begin(Submission& submission, GuestRequest& request, Buffers data);
+  void conclude(Submission& submission);
+  Detached take_to_the_core(Submission& submission);
   Task<Status> serve_on_core(GuestRequest& request, FrontEnd& front_end);
-  // Virtual for tests that have no volume.
-  virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);
-  std::shared_ptr<Shortcut> shortcut_of(ThreadId worker);
+  // Virtual for tests that have no volume. `request` is what `access` stands for.
+  virtual void try_shortcut(const GuestRequest& request, GuestIo& access);
+  Shortcut* shortcut_of(ThreadId worker);  // valid until that worker next asks
   void lend(std::shared_ptr<Shortcut> shortcut);
   void count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
              const Status& status);

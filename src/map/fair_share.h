@@ -48,8 +48,12 @@ class FairShare {
   FairShare(Neighbours& neighbours, FileIndex file);
   Task<Turn> take(uint64_t bytes);
 
- private:
+  // The same with no coroutine. Whoever fails to take must wait, and has then taken.
+  bool try_take(uint64_t bytes);
+  Signal::Waiter wait(uint64_t bytes) { return budget_.take(bytes); }
   void give_back(uint64_t bytes);
+
+ private:
   void adjust_limit();
 
   Neighbours& neighbours_;

@@ -1,5 +1,5 @@
 // One handle's reads and writes, as a worker serves them. Every thread uses it. See
-// journal/workers.md and journal/first-writes-on-workers.md.
+// journal/flat-path.md, journal/workers.md and journal/first-writes-on-workers.md.
 //
 // It is one long request in the core's eyes: it holds a Pass and a share of every byte. Whatever
 // needs either of those to end recalls it, and then waits as it would for any other request.
@@ -23,6 +23,7 @@
 #include <vector>
 
 #include "base/buffers.h"
+#include "base/callback.h"
 #include "base/threads.h"
 #include "map/fair_share.h"
 #include "map/location.h"
@@ -31,6 +32,7 @@ namespace atsfs {
 
 class Channel;
 class Content;
+class Visitor;
 struct ImageContext;
 
 // What became of a request that a worker was asked to serve.
@@ -48,16 +50,42 @@ struct Served {
   bool has_failed() const { return kind == Kind::failed; }
 };
 
+// What a worker is asked. It is the caller's, and so is its data, until the waiter is resumed.
+struct GuestIo {
+  enum class Kind : uint8_t { read, write, sync };
+
+  void end(Served::Kind outcome) {
+    served.kind = outcome;
+    waiter.resume();
+  }
+
+  Kind kind = Kind::read;
+  ThreadId worker;
+  bool is_steady = false;  // nobody changes a write's data meanwhile
+  uint64_t offset = 0;
+  Buffers data{};
+  std::coroutine_handle<> waiter{};
+  Served served{Served::Kind::declined};
+};
+
 class Shortcut {
  public:
   enum class Reach { reads, reads_and_writes };
 
   Shortcut(ImageContext& context, Content& content, Reach reach);
+  ~Shortcut();
 
-  // From the thread of `worker`.
-  Task<Served> read(ThreadId worker, uint64_t offset, Buffers into);
-  Task<Served> write(ThreadId worker, uint64_t offset, Buffers from);
-  Task<Served> sync(ThreadId worker);
+  // From the thread of the worker. It resumes the waiter there, perhaps within this call.
+  void start(GuestIo& access);
+  Task<Served> read(ThreadId worker, uint64_t offset, Buffers into) {
+    return serve({.kind = GuestIo::Kind::read, .worker = worker, .offset = offset, .data = into});
+  }
+  Task<Served> write(ThreadId worker, uint64_t offset, Buffers from) {
+    return serve({.kind = GuestIo::Kind::write, .worker = worker, .offset = offset, .data = from});
+  }
+  Task<Served> sync(ThreadId worker) {
+    return serve({.kind = GuestIo::Kind::sync, .worker = worker});
+  }
 
   // From any thread.
   bool is_open() const { return !(state_.load(std::memory_order_relaxed) & recalled); }
@@ -76,23 +104,25 @@ class Shortcut {
   using Entry = std::unique_ptr<Shortcut, Leave>;
   static constexpr uint64_t recalled = uint64_t(1) << 63;
 
+  struct Seat;
+  class Piece;
+  class Request;
+
+  Task<Served> serve(GuestIo access);
+  Seat& seat_of(ThreadId worker);  // for whoever is inside
   Entry enter(ThreadId worker);
   void leave();
-  Channel& channel(ThreadId worker) const;
-  FairShare& line(ThreadId worker);
+  bool may_write(const GuestIo& write, uint64_t length) const;
   // It is a block, and not in a part that the volume has gained since this was made.
   bool can_reach(const Location& location) const;
-  Task<Served> vouch(ThreadId worker);
-  Served conclude(ThreadId worker, Served write);
-  // For the first block of a write from `begin` to `end`, with which `from` ends.
-  Task<Location> place(ThreadId worker, uint64_t begin, uint64_t end, Buffers from);
-  // Each within one block. The first piece that is not done says so in `served`.
-  Task<> read_piece(ThreadId worker, uint64_t offset, Buffers into, Served& served,
-                    bool& has_asked);
-  Task<Status> read_run(ThreadId worker, Block block, uint64_t offset, Buffers into,
-                        bool& has_asked);
-  Task<> write_piece(ThreadId worker, Location target, uint64_t offset, Buffers from,
-                     Served& served);
+
+  // shortcut_compound.cc: requests that take more than one command.
+  Detached serve_in_pieces(GuestIo& access, Seat& seat, Entry entry);
+  Task<Served::Kind> read_in_pieces(GuestIo& read, Seat& seat);
+  Task<Served::Kind> write_in_pieces(GuestIo& write, Seat& seat);
+  // Each within one block. The first that is not done says so in `served`.
+  Task<> read_piece(Seat& seat, uint64_t offset, Buffers into, Served& served, bool& has_asked);
+  Task<Status> read_run(Seat& seat, Block block, uint64_t offset, Buffers into, bool& has_asked);
 
   // What these refer to may be gone for whoever is not inside.
   ImageContext& context_;
@@ -101,7 +131,7 @@ class Shortcut {
   const Reach reach_;
   const FileIndex file_;
   const Sector volume_end_;
-  std::vector<std::unique_ptr<FairShare>> lines_;  // each is its worker's
+  std::vector<std::unique_ptr<Seat>> seats_;  // each is its worker's
   Signal recall_;
   std::coroutine_handle<> waiting_core_;
   std::atomic<uint64_t> state_ = 1;  // `recalled`, and those inside; the core is, until it waits

@@ -73,14 +73,14 @@ class MemoryDisk final : public vhost::Disk {
     explicit HalfOnWorkers(MemoryDisk& disk) : GuestDisk(disk.queue_), disk_(disk) {}
 
    private:
-    Task<Served> try_shortcut(ThreadId worker, GuestRequest& request) override {
+    void try_shortcut(const GuestRequest& request, GuestIo& access) override {
       using Kind = Served::Kind;
       const bool is_odd = request.offset / (4 * KiB) % 2;
       if (!disk_.has_shortcut || request.operation != Operation::read || is_odd)
-        co_return Served{Kind::declined};
-      disk_.workers_seen |= 1 << worker.value;
+        return access.end(Kind::declined);
+      disk_.workers_seen |= 1 << access.worker.value;
       scatter(std::span(disk_.content).subspan(request.offset, request.bytes), request.data);
-      co_return Served{Kind::done};
+      access.end(Kind::done);
     }
 
     MemoryDisk& disk_;

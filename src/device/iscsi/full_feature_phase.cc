@@ -61,6 +61,8 @@ void FullFeaturePhase::line_up(Call& call) {
   ATSFS_ASSERT(!reads(call) || !writes(call));
   if (call.command->send_by) has_had_a_deadline_ = true;
   call.length = uint32_t(total_bytes(call.command->data_in) + total_bytes(call.command->data_out));
+  if (urgent_.empty() && cores_.empty() && workers_.empty() && has_room(false))
+    return send_command(call);
   (scsi::is_urgent(*call.command) ? urgent_ : call.side == 0 ? cores_ : workers_).push_back(&call);
   send_waiting_commands();
 }

@@ -41,7 +41,13 @@ class Pieces {
   }
 
   void add(std::span<const uint8_t> piece) {
-    if (!piece.empty()) pieces_.push_back(as_iovec(piece));
+    if (piece.empty()) return;
+    iovec* const last = empty() ? nullptr : &pieces_.back();
+    if (last && static_cast<const uint8_t*>(last->iov_base) + last->iov_len == piece.data()) {
+      last->iov_len += piece.size();
+    } else {
+      pieces_.push_back(as_iovec(piece));
+    }
   }
   void add(Buffers buffers, uint64_t offset, uint64_t length) {
     for_each_piece(buffers, offset, length, [this](std::span<uint8_t> piece) { add(piece); });

@@ -12,6 +12,8 @@ void SessionLoan::lend(const Terms& terms) {
   ATSFS_ASSERT(terms.shared && terms.session != LoginNumber{});
   std::scoped_lock lock(mutex_);
   loan_ += std::exchange(terms_, terms) != terms;
+  max_bytes_ = terms.max_bytes;
+  takes_writes_ = terms.writes.has_value();
   is_lent_ = true;
   needs_flushes_ = terms.writes == Durability::by_flush;
 }
@@ -42,13 +44,9 @@ void SessionLoan::set_tick(uint64_t tick) {
   tick_ = tick;
 }
 
-bool SessionLoan::allows(uint64_t bytes, bool is_write) const {
-  return terms_ && bytes <= terms_->max_bytes && (terms_->writes || !is_write);
-}
-
+// Under the lock it is more than a hint.
 bool SessionLoan::takes(uint64_t bytes, bool is_write) const {
-  std::scoped_lock lock(mutex_);
-  return allows(bytes, is_write);
+  return is_lent_ && bytes <= max_bytes_ && (takes_writes_ || !is_write);
 }
 
 SessionLoan::Calm SessionLoan::calm() const {
@@ -62,7 +60,7 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command,
   const Buffers data = is_write ? command.data_out : command.data_in;
   const uint64_t bytes = total_bytes(data);
   std::scoped_lock lock(mutex_);
-  if (data.size() > IOV_MAX || !allows(bytes, is_write)) return std::nullopt;
+  if (data.size() > IOV_MAX || !takes(bytes, is_write)) return std::nullopt;
   if (writes && writes != terms_->writes) return std::nullopt;
   ++outstanding_by_tick_[tick_];
   ++outstanding_;
@@ -88,28 +86,81 @@ Task<> SessionLoan::settle(const Command& command, Reply reply, LoginNumber sess
   --unsettled_;
 }
 
+// One command, from its wait for the window until its reply. It frees itself as it ends.
+class SessionLoan::Borrower : public Pooled {
+ public:
+  Borrower(SessionLoan& loan, const Sender& sender, const Command& command,
+           std::optional<Durability> writes)
+      : loan_(loan), sender_(sender), writes_(writes), turn_(loan.window_, sender.here, command) {
+    exchange_.command = command;
+  }
+
+  void start() {
+    ++loan_.senders_;
+    if (turn_.try_take()) return send();
+    turn_.take(Lane::data).await_suspend(next_.set<&Borrower::send>(this));
+  }
+
+ private:
+  void send() {
+    sending_ = loan_.begin(exchange_.command, writes_);
+    if (!sending_) {
+      --loan_.senders_;
+      return end(false);
+    }
+    exchange_.waiter = next_.set<&Borrower::on_reply>(this);
+    sending_->shared->start(sender_.here, exchange_);
+  }
+
+  void on_reply() {
+    Reply& reply = exchange_.reply;
+    // Workers flush only an array that reports no cache, and that need not know the command.
+    if (reply.outcome != Outcome::good && scsi::is_unsupported(reply) &&
+        exchange_.command.cdb == scsi::synchronize_cache().cdb)
+      reply = {Outcome::good};
+    --loan_.senders_;
+    turn_.end(reply);
+    const bool loan_stands = loan_.end(*sending_, reply);
+    if (reply.outcome == Outcome::good) return end(loan_stands);
+    end_once_settled();
+  }
+
+  Detached end_once_settled() {
+    reached("worker_met_trouble");
+    if (guard("core_settles_a_workers_command")) {
+      co_await run_on(loan_.core_, sender_.here, [this] {
+        return loan_.settle(exchange_.command, exchange_.reply, sending_->session);
+      });
+    }
+    end(false);
+  }
+
+  void end(bool is_done) {
+    const Sender sender = sender_;
+    delete this;
+    sender.is_done = is_done;
+    sender.waiter.resume();
+  }
+
+  SessionLoan& loan_;
+  const Sender sender_;
+  const std::optional<Durability> writes_;
+  Window::Turn turn_;
+  std::optional<Sending> sending_;
+  Callback next_;
+  Exchange exchange_;
+};
+
+void SessionLoan::start(const Sender& sender, const Command& command,
+                        std::optional<Durability> writes) {
+  (new Borrower(*this, sender, command, writes))->start();
+}
+
 Task<bool> SessionLoan::send(Runtime& worker, Command command, std::optional<Durability> writes) {
-  ++senders_;
-  Window::Turn turn(window_, worker, command);
-  if (!turn.try_take()) co_await turn.take(Lane::data);
-  const std::optional<Sending> sending = begin(command, writes);
-  if (!sending) {
-    --senders_;
-    co_return false;
-  }
-  Reply reply = co_await sending->shared->execute_on_worker(worker, command);
-  // Workers flush only an array that reports no cache, and that need not know the command.
-  if (scsi::is_unsupported(reply) && command.cdb == scsi::synchronize_cache().cdb)
-    reply = {Outcome::good};
-  --senders_;
-  turn.end(reply);
-  const bool loan_stands = end(*sending, reply);
-  if (reply.outcome == Outcome::good) co_return loan_stands;
-  reached("worker_met_trouble");
-  if (guard("core_settles_a_workers_command")) {
-    co_await run_on(core_, worker, [&] { return settle(command, reply, sending->session); });
-  }
-  co_return false;
+  bool is_done = false;
+  co_await started_by(
+      [&](std::coroutine_handle<> self) { start({worker, is_done, self}, command, writes); });
+  co_return is_done;
 }
 
 }  // namespace atsfs

@@ -62,7 +62,13 @@ class SessionLoan {
 
   // From a worker, as for a Channel.
   bool takes(uint64_t bytes, bool is_write) const;
+  struct Sender {
+    Runtime& here;
+    bool& is_done;
+    std::coroutine_handle<> waiter;
+  };
   // With `writes`, the command is sent only while the terms name those.
+  void start(const Sender& sender, const Command& command, std::optional<Durability> writes = {});
   Task<bool> send(Runtime& worker, Command command, std::optional<Durability> writes = {});
   bool needs_flushes() const { return needs_flushes_; }  // a hint
   Calm calm() const;
@@ -70,14 +76,12 @@ class SessionLoan {
   uint32_t load() const { return is_lent_ ? senders_.load() : UINT32_MAX; }
 
  private:
+  class Borrower;
   struct Sending {
     uint64_t loan, tick, bytes;
     LoginNumber session;
     std::shared_ptr<SharedSession> shared;
   };
-
-  // Under the lock.
-  bool allows(uint64_t bytes, bool is_write) const;
 
   std::optional<Sending> begin(const Command& command, std::optional<Durability> writes);
   bool end(const Sending& sending, const Reply& reply);
@@ -93,7 +97,8 @@ class SessionLoan {
   uint64_t tick_ = 1;
   std::map<uint64_t, uint32_t> outstanding_by_tick_;
   std::atomic<uint32_t> outstanding_ = 0, senders_ = 0;
-  std::atomic<bool> is_lent_ = false, needs_flushes_ = false;
+  std::atomic<bool> is_lent_ = false, takes_writes_ = false, needs_flushes_ = false;
+  std::atomic<uint64_t> max_bytes_ = 0;
   std::atomic<uint64_t> disturbances_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint32_t unsettled_ = 0;

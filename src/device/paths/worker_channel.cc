@@ -33,17 +33,20 @@ SessionLoan& WorkerChannel::choose() {
   return *best;
 }
 
-Task<bool> WorkerChannel::read(Sector first, Buffers into) {
-  return choose().send(worker_, scsi::read(first, into));
+void WorkerChannel::start(Transfer& transfer) {
+  SessionLoan& loan = choose();
+  const SessionLoan::Sender sender{worker_, transfer.is_done, transfer.waiter};
+  if (!transfer.is_write) return loan.start(sender, scsi::read(transfer.first, transfer.data));
+  if (loan.needs_flushes()) return void(write_and_flush(loan, transfer));
+  Command command = scsi::write(transfer.first, transfer.data);
+  scsi::set_fua(command, guard("workers_writes_carry_fua"));
+  loan.start(sender, command, Durability::by_fua);
 }
 
-Task<bool> WorkerChannel::write(Sector first, Buffers from) {
-  Command command = scsi::write(first, from);
-  SessionLoan& loan = choose();
-  if (loan.needs_flushes())
-    return flushes_.try_emplace(&loan, worker_, loan).first->second.write(command);
-  scsi::set_fua(command, guard("workers_writes_carry_fua"));
-  return loan.send(worker_, command, Durability::by_fua);
+Detached WorkerChannel::write_and_flush(SessionLoan& loan, Transfer& transfer) {
+  SharedFlushes& flushes = flushes_.try_emplace(&loan, worker_, loan).first->second;
+  transfer.is_done = co_await flushes.write(scsi::write(transfer.first, transfer.data));
+  transfer.waiter.resume();
 }
 
 }  // namespace atsfs

@@ -19,13 +19,13 @@ class WorkerChannel final : public Channel {
   Runtime& runtime() const override { return worker_; }
   bool takes_reads(uint64_t bytes) const override { return takes(bytes, false); }
   bool takes_writes(uint64_t bytes) const override { return takes(bytes, true); }
-  Task<bool> read(Sector first, Buffers into) override;
-  Task<bool> write(Sector first, Buffers from) override;
+  void start(Transfer& transfer) override;
 
  private:
   std::span<SessionLoan* const> loans() const { return {loans_.data(), count_}; }
   bool takes(uint64_t bytes, bool is_write) const;
   SessionLoan& choose();
+  Detached write_and_flush(SessionLoan& loan, Transfer& transfer);
 
   Runtime& worker_;
   std::array<SessionLoan*, max_paths> loans_{};

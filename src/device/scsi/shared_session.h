@@ -9,9 +9,18 @@
 
 #include <atomic>
 
+#include "base/callback.h"
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
+
+// One command of the data path, and room for what its transport must remember of it.
+struct Exchange {
+  Command command;
+  Reply reply;
+  std::coroutine_handle<> waiter;
+  alignas(8) std::array<std::byte, 80> transports_notes;
+};
 
 class SharedSession {
  public:
@@ -19,6 +28,8 @@ class SharedSession {
 
   // As Path::execute(), on the worker's thread.
   virtual Task<Reply> execute_on_worker(Runtime& worker, const Command& command) = 0;
+  // The same with no coroutine. It resumes the waiter on that thread, perhaps within this call.
+  virtual void start(Runtime& worker, Exchange& exchange) { execute_for(worker, exchange); }
 
   // From any thread. Only notices that leave the session in doubt count.
   uint64_t notices() const { return notices_; }
@@ -38,6 +49,11 @@ class SharedSession {
   }
 
  private:
+  Detached execute_for(Runtime& worker, Exchange& exchange) {
+    exchange.reply = co_await execute_on_worker(worker, exchange.command);
+    exchange.waiter.resume();
+  }
+
   std::atomic<uint64_t> notices_ = 0, mishaps_ = 0;
   std::atomic<Sense> last_notice_;
 };
