@@ -50,12 +50,13 @@ struct InProcessPath::Call : std::suspend_always {
 
 // The array's callbacks share it, because they may come after the path is gone.
 struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_this<Connection> {
-  Connection(Runtime& runtime, Array& its_array) : array(its_array), login_ended(runtime) {}
+  Connection(Runtime& runtime, Array& its_array)
+      : core(runtime), array(its_array), login_ended(runtime) {}
 
   bool is_open() const { return session && !closed; }
 
   Task<atsfs::Reply> execute_on_worker(Runtime& caller, const Command& command) override {
-    ATSFS_ASSERT(workers.contains(&caller) && is_running(caller));
+    ATSFS_ASSERT((workers.contains(&caller) || &caller == &core) && is_running(caller));
     return execute(shared_from_this(), caller, &command);
   }
 
@@ -98,6 +99,7 @@ struct InProcessPath::Connection final : SharedSession, std::enable_shared_from_
     if (was_open) array.disconnect(ended);
   }
 
+  Runtime& core;
   Array& array;
   std::set<Runtime*> workers;
   IsRunning is_running;

@@ -102,6 +102,7 @@ class ScsiDevice final : public Device {
                              Route route);
   Task<Status> read_once(Sector first, Buffers into, Route route);
   Task<Status> write_once(Sector first, Buffers from, Route route);
+  Task<Status> write_on_a_visit(WorkerChannel& visitors, Sector first, Buffers from);
   Task<Status> zero_once(Extent extent, Lane lane);
   Task<Result<bool>> swap(Sector sector, const SectorBytes& expected, const SectorBytes& desired,
                           Lane lane);

@@ -57,6 +57,7 @@ class PathSet {
   size_t share_keys(KeyCensus census);
 
   size_t workers() const { return workers_.size(); }
+  WorkerChannel* visitors_channel();  // none, unless a worker is visiting the core
   Channel& channel(ThreadId worker) { return channels_.at(worker.value - 1); }
   bool has_session(ThreadId worker) { return link_of(worker) != nullptr; }
   // Lends the workers their sessions, if those may carry changes.

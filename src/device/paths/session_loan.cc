@@ -98,7 +98,7 @@ class SessionLoan::Borrower : public Pooled {
   void start() {
     ++loan_.senders_;
     if (turn_.try_take()) return send();
-    turn_.take(Lane::data).await_suspend(next_.set<&Borrower::send>(this));
+    turn_.take(sender_.lane).await_suspend(next_.set<&Borrower::send>(this));
   }
 
  private:

@@ -63,9 +63,10 @@ class SessionLoan {
   // From a worker, as for a Channel.
   bool takes(uint64_t bytes, bool is_write) const;
   struct Sender {
-    Runtime& here;
+    Runtime& here;  // or the core, on a visit
     bool& is_done;
     std::coroutine_handle<> waiter;
+    Lane lane = Lane::data;
   };
   // With `writes`, the command is sent only while the terms name those.
   void start(const Sender& sender, const Command& command, std::optional<Durability> writes = {});

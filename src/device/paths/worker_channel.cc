@@ -6,6 +6,15 @@
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
+namespace {
+
+Command durable_write(const Transfer& write) {
+  Command command = scsi::write(write.first, write.data);
+  scsi::set_fua(command, guard("workers_writes_carry_fua"));
+  return command;
+}
+
+}  // namespace
 
 void WorkerChannel::add(SessionLoan& loan) {
   loans_.at(count_) = &loan;
@@ -38,9 +47,18 @@ void WorkerChannel::start(Transfer& transfer) {
   const SessionLoan::Sender sender{worker_, transfer.is_done, transfer.waiter};
   if (!transfer.is_write) return loan.start(sender, scsi::read(transfer.first, transfer.data));
   if (loan.needs_flushes()) return void(write_and_flush(loan, transfer));
-  Command command = scsi::write(transfer.first, transfer.data);
-  scsi::set_fua(command, guard("workers_writes_carry_fua"));
-  loan.start(sender, command, Durability::by_fua);
+  loan.start(sender, durable_write(transfer), Durability::by_fua);
+}
+
+// Not on a kernel device, which would end the command on a thread that may be held up.
+bool WorkerChannel::takes_the_cores_write(uint64_t bytes) const {
+  const SessionLoan* const own = own_;
+  return own && own->takes(bytes, true) && !own->needs_flushes();
+}
+
+void WorkerChannel::start_for(Runtime& core, Transfer& write) {
+  own_.load()->start({core, write.is_done, write.waiter, Lane::metadata}, durable_write(write),
+                     Durability::by_fua);
 }
 
 Detached WorkerChannel::write_and_flush(SessionLoan& loan, Transfer& transfer) {

@@ -21,6 +21,10 @@ class WorkerChannel final : public Channel {
   bool takes_writes(uint64_t bytes) const override { return takes(bytes, true); }
   void start(Transfer& transfer) override;
 
+  // While this worker visits the core: a write of metadata that is the core's own, and ends there.
+  bool takes_the_cores_write(uint64_t bytes) const;
+  void start_for(Runtime& core, Transfer& write);
+
  private:
   std::span<SessionLoan* const> loans() const { return {loans_.data(), count_}; }
   bool takes(uint64_t bytes, bool is_write) const;
