@@ -58,5 +58,32 @@ TEST_F(LookoutTest, SleepsWhileManyRequestsAreInFlight) {
   EXPECT_TRUE(lookout_.expects_request());
 }
 
+// Returns the time of the last answer.
+Instant serve_deeply(Lookout& lookout, Duration between_requests) {
+  Instant now{};
+  for (int request = 0; request < 32; ++request) lookout.note_request(now);
+  for (int request = 0; request < 1000; ++request) {
+    lookout.note_request(now += between_requests);
+    lookout.note_answer(now);
+  }
+  return now;
+}
+
+TEST(Lookout, AWorkerPollsUnderLoadAndStopsSoonAfter) {
+  Lookout lookout;
+  lookout.poll_under_load();
+  const Instant last = serve_deeply(lookout, 10us);
+  EXPECT_TRUE(lookout.polls_at(last + 300us));
+  EXPECT_FALSE(lookout.polls_at(last + 400us));
+  EXPECT_FALSE(lookout.may_be_under_load());
+}
+
+TEST(Lookout, NeitherTheCoreNorAWorkerWithADeepButSlowQueuePolls) {
+  Lookout core, worker;
+  worker.poll_under_load();
+  EXPECT_FALSE(core.polls_at(serve_deeply(core, 10us)));
+  EXPECT_FALSE(worker.polls_at(serve_deeply(worker, 100us)));
+}
+
 }  // namespace
 }  // namespace atsfs

@@ -83,7 +83,9 @@ struct OpenOptions {
   bool read_only = false;
   // iSCSI sessions in all, through the portals in turn. Each path has one in any case.
   size_t sessions = 0;
-  // No more than there are sessions, but any number on a kernel device.
+  // While it is busy it opens more, up to one for each worker. Not under a given name, since the
+  // array would have to admit further ones.
+  bool adds_sessions_under_load = false;
   std::vector<EventLoop*> workers;
   DeviceOptions device;
 };

@@ -60,6 +60,7 @@ struct Sessions {
   // Through the same ports of the array in turn, each under an identity of its own. They are opened
   // along with the key, and one that the array refuses is done without.
   std::vector<std::unique_ptr<Path>> extra;
+  size_t extra_on_demand = 0;  // so many of the last of those are open only while the host is busy
   // None, or for each path one that logs in as a command on this machine would. It gets no key.
   std::vector<std::unique_ptr<Path>> of_commands;
   std::vector<Runtime*> workers;  // they share the sessions with the core, and outlive the Device

@@ -18,6 +18,7 @@ constexpr size_t least_believed_limit = 64;
 constexpr Duration calm_before_taking_all = 3s, between_hosts = 100ms, length_of_a_try = 3s;
 // Hosts that have died or left are likely to be back soon, and to need their keys again.
 constexpr Duration absent_hosts_count_for = 5min;
+constexpr Duration demand_lasts = 10min;
 constexpr uint32_t silent_ticks_of_a_failure = 3;
 
 // It carries commands, or has yet to fail at coming up.
@@ -54,11 +55,13 @@ size_t share_of_keys(size_t max_keys, size_t hosts) {
   return std::min((max_keys - left_over) / hosts, max_paths);
 }
 
-KeyBudget::KeyBudget(Runtime& runtime, Links& links, const DeviceOptions& options, Calls calls)
+KeyBudget::KeyBudget(Runtime& runtime, Links& links, const DeviceOptions& options, size_t on_demand,
+                     Calls calls)
     : runtime_(runtime),
       links_(links),
       max_keys_(options.max_keys),
       do_paths_share_keys_(options.shared_registrations),
+      on_demand_(on_demand),
       calls_(std::move(calls)) {}
 
 void KeyBudget::note_hosts(size_t hosts) {
@@ -103,7 +106,18 @@ size_t KeyBudget::allowed_paths(size_t share) const {
 
 bool KeyBudget::is_within(size_t share, const Link& extra) const {
   const size_t earlier_extras = extra.index() - links_.paths();
-  return links_.most_paths() + earlier_extras < share;
+  return links_.most_paths() + earlier_extras < share && is_in_demand(extra);
+}
+
+bool KeyBudget::is_in_demand(const Link& link) const {
+  return !links_.is_extra(link) || runtime_.now() < demand_until_ ||
+         link.index() + on_demand_ < links_.paths() + links_.extra().size();
+}
+
+void KeyBudget::note_demand() {
+  if (on_demand_ == 0) return;
+  demand_until_ = runtime_.now() + demand_lasts;
+  links_.changed().notify_all();
 }
 
 std::vector<Link*> KeyBudget::paths_worst_first(const std::function<bool(const Link&)>& counts) {
@@ -150,6 +164,7 @@ void KeyBudget::begin_giving_back() {
 }
 
 Task<> KeyBudget::run() {
+  auto may_be_woken = [this](const Link& link) { return is_spare(link) && is_in_demand(link); };
   while (!links_.have_ended() && !is_stopped_) {
     review_extra_sessions();
     wake_paths();
@@ -159,8 +174,10 @@ Task<> KeyBudget::run() {
       if (!co_await give_back(*surplus)) co_await links_.pause(1s);
     } else if (surplus && co_await give_back(*surplus)) {
       continue;
-    } else if (surplus || std::ranges::any_of(links_.all(), is_spare)) {
+    } else if (surplus || std::ranges::any_of(links_.all(), may_be_woken)) {
       co_await links_.changed().wait_for(1s);  // a path falls silent with no news
+    } else if (const Instant now = runtime_.now(); now < demand_until_) {
+      co_await links_.changed().wait_for(demand_until_ - now);
     } else {
       co_await links_.changed().wait();
     }

@@ -10,6 +10,8 @@
 // more keys it takes all of its own, for a moment. So either a mounted host meets the limit, and
 // tells the others, or there is room for the next joiner.
 //
+// The last extra sessions may be *on demand*: spare unless workers have lately crowded the others.
+//
 // Invariants:
 // - Two paths have keys whatever the share, and paths come before extra sessions.
 // - A spare path is woken when a path that has a key stops working.
@@ -31,7 +33,8 @@ class KeyBudget {
     std::function<void(Link&)> remove_key;              // from the array, in the background
   };
 
-  KeyBudget(Runtime& runtime, Links& links, const DeviceOptions& options, Calls calls);
+  KeyBudget(Runtime& runtime, Links& links, const DeviceOptions& options, size_t on_demand,
+            Calls calls);
 
   // These two come before the sessions register. `present` is what READ KEYS last listed.
   void choose_paths(Key key, const std::vector<uint64_t>& present);
@@ -39,6 +42,7 @@ class KeyBudget {
 
   void begin_giving_back();                                  // once the host has joined
   size_t note_census(KeyCensus census, size_t others_keys);  // as Device::share_keys()
+  void note_demand();
   Task<> run();  // until stop(), or the end of the links
   void stop() { is_stopped_ = true; }
 
@@ -53,6 +57,7 @@ class KeyBudget {
   Share share() const;
   size_t allowed_paths(size_t share) const;
   bool is_within(size_t share, const Link& extra) const;
+  bool is_in_demand(const Link& link) const;
   std::vector<Link*> paths_worst_first(const std::function<bool(const Link&)>& counts);
   void review_extra_sessions();
   void wake_paths();
@@ -63,7 +68,9 @@ class KeyBudget {
   Links& links_;
   const size_t max_keys_;
   const bool do_paths_share_keys_;
+  const size_t on_demand_;
   const Calls calls_;
+  Instant demand_until_ = Instant::min();
   size_t hosts_ = 1;
   Instant hosts_seen_at_{}, host_joined_at_{};
   std::optional<KeyCensus> census_;

@@ -94,6 +94,7 @@ class PathSet {
   const std::unique_ptr<PathSource> source_;
   const bool workers_share_all_paths_;
   std::deque<WorkerChannel> channels_;
+  const size_t extra_on_demand_;
   Links links_;
   TaskGroup tasks_;
   SharedKeys shared_keys_;

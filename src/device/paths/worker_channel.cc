@@ -43,7 +43,10 @@ SessionLoan& WorkerChannel::choose() {
 }
 
 void WorkerChannel::start(Transfer& transfer) {
+  constexpr uint32_t crowd = 16;
   SessionLoan& loan = choose();
+  if (core_ && loan.load() >= crowd && loan.takes(0, false) && worker_.now() >= next_report_)
+    return void(report_and_start(transfer));
   const SessionLoan::Sender sender{worker_, transfer.is_done, transfer.waiter};
   if (!transfer.is_write) return loan.start(sender, scsi::read(transfer.first, transfer.data));
   if (loan.needs_flushes()) return void(write_and_flush(loan, transfer));
@@ -59,6 +62,20 @@ bool WorkerChannel::takes_the_cores_write(uint64_t bytes) const {
 void WorkerChannel::start_for(Runtime& core, Transfer& write) {
   own_.load()->start({core, write.is_done, write.waiter, Lane::metadata}, durable_write(write),
                      Durability::by_fua);
+}
+
+void WorkerChannel::report_crowding(Runtime& core, std::function<void()> report) {
+  core_ = &core;
+  report_ = std::move(report);
+}
+
+// The transfer goes along, since the Device lasts only as long as it has one.
+Detached WorkerChannel::report_and_start(Transfer& transfer) {
+  next_report_ = worker_.now() + 1min;
+  co_await core_->enter();
+  report_();
+  co_await worker_.enter();
+  start(transfer);
 }
 
 Detached WorkerChannel::write_and_flush(SessionLoan& loan, Transfer& transfer) {

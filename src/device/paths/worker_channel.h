@@ -15,6 +15,8 @@ class WorkerChannel final : public Channel {
 
   void add(SessionLoan& loan);                       // from the core, and for good
   void keep_to(SessionLoan& loan) { own_ = &loan; }  // from the core
+  // Before its first use. `report` then runs on the core, once a minute while its session is busy.
+  void report_crowding(Runtime& core, std::function<void()> report);
 
   Runtime& runtime() const override { return worker_; }
   bool takes_reads(uint64_t bytes) const override { return takes(bytes, false); }
@@ -29,9 +31,13 @@ class WorkerChannel final : public Channel {
   std::span<SessionLoan* const> loans() const { return {loans_.data(), count_}; }
   bool takes(uint64_t bytes, bool is_write) const;
   SessionLoan& choose();
+  Detached report_and_start(Transfer& transfer);
   Detached write_and_flush(SessionLoan& loan, Transfer& transfer);
 
   Runtime& worker_;
+  Runtime* core_ = nullptr;
+  std::function<void()> report_;
+  Instant next_report_ = Instant::min();  // the worker's
   std::array<SessionLoan*, max_paths> loans_{};
   std::atomic<size_t> count_ = 0;
   std::atomic<SessionLoan*> own_ = nullptr;
