@@ -33,6 +33,17 @@ class Channel {
 
   // From the worker's. It resumes the waiter there, perhaps within this call.
   virtual void start(Transfer& transfer) = 0;
+  Task<bool> read(Sector first, Buffers into) { return carry({first, into}); }
+  Task<bool> write(Sector first, Buffers from) { return carry({first, from, true}); }
+
+ private:
+  Task<bool> carry(Transfer transfer) {
+    co_await started_by([&](std::coroutine_handle<> self) {
+      transfer.waiter = self;
+      start(transfer);
+    });
+    co_return transfer.is_done;
+  }
 };
 
 }  // namespace atsfs

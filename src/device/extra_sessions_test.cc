@@ -1,6 +1,7 @@
 // A host's sessions and their keys: on arrays with few to give, after outages, and as it leaves.
 #include <deque>
 
+#include "device/channel.h"
 #include "device/scsi/lun_traits.h"
 #include "device/scsi/scsi.h"
 #include "tests/support/device_fixture.h"
@@ -19,7 +20,8 @@ class Cluster : public DeviceRig {
   }
 
   Result<Device*> open_with_no_key(const std::string& name, uint16_t count, uint16_t portals) {
-    Sessions sessions;
+    Sessions sessions{.extra_on_demand = on_demand};
+    if (on_demand > 0) sessions.workers.assign(count - portals, &world);
     for (uint16_t index = 0; index < count; ++index) {
       const san::Nexus nexus{fmt::format("iqn.2027-01.dev.atsfs:{}:{}", name, index), 1,
                              uint16_t(1 + index % portals)};
@@ -42,6 +44,7 @@ class Cluster : public DeviceRig {
   size_t keys() const { return array.reservations().registrations.size(); }
 
   std::vector<san::InProcessPath*> made;
+  size_t on_demand = 0;  // with one worker for each extra session
 
  private:
   std::deque<std::unique_ptr<Device>> hosts_;
@@ -53,6 +56,38 @@ TEST(ExtraSessions, TheyAreOpenOnceTheKeyIsRegistered) {
   EXPECT_EQ(cluster.keys(), 5);
   EXPECT_EQ(host.paths().at(0).sessions, 3);
   EXPECT_EQ(host.paths().at(1).sessions, 2);
+}
+
+Task<> read_by(Channel& channel, int& done) {
+  SectorBytes bytes;
+  const iovec into = as_iovec(bytes);
+  const bool is_done = co_await channel.read({0}, {&into, 1});
+  done += is_done;
+}
+
+TEST(ExtraSessions, ThoseOnDemandAreOpenOnlyForAWhileAfterWorkersHaveCrowdedAnother) {
+  Cluster cluster;
+  cluster.on_demand = 5;
+  Device& host = **cluster.mount("alpha", 9);
+  auto keys_after = [&](ThreadId worker, int depth) {
+    int done = 0;
+    TaskGroup reads(cluster.world);
+    for (int read = 0; read < depth; ++read) reads.spawn(read_by(host.channel(worker), done));
+    std::ignore = cluster.world.run(reads.join());
+    EXPECT_EQ(done, depth);
+    cluster.world.run_for(1s);
+    return cluster.keys();
+  };
+  cluster.world.run_for(1s);
+  EXPECT_EQ(keys_after({1}, 64), 4) << "that worker has a session to itself";
+  EXPECT_EQ(keys_after({5}, 4), 4);
+  for (int time = 0; time < 2; ++time) {
+    EXPECT_EQ(keys_after({5}, 32), 9);
+    cluster.world.run_for(9min);
+    EXPECT_EQ(keys_after({8}, 1), 9);
+    cluster.world.run_for(2min);
+    EXPECT_EQ(keys_after({8}, 1), 4);
+  }
 }
 
 // The second login begins after 5 s, and its patience would last until 25.

@@ -37,14 +37,7 @@ struct Rig {
   Task<> read_in_turn(int count) {
     SectorBytes bytes;
     const iovec into = as_iovec(bytes);
-    while (count-- > 0) {
-      Transfer read{.first = {0}, .data = {&into, 1}};
-      co_await started_by([&](std::coroutine_handle<> self) {
-        read.waiter = self;
-        channel.start(read);
-      });
-      succeeded += read.is_done;
-    }
+    while (count-- > 0) succeeded += co_await channel.read({0}, {&into, 1});
   }
 
   void read(int depth, int count) {

@@ -195,6 +195,33 @@ Act early_answer(Stage& stage) {
   return [&] { stage.begin(write_and_rewrite(file)); };
 }
 
+// The seed makes half of them visits, whose records take the worker's way.
+Task<Status> write_to_each_block(CheckedFile& file) {
+  for (uint64_t block = 0; block < 4; ++block) {
+    CO_TRY(co_await file.write(block * block_bytes + page_bytes, page_bytes));
+    CO_TRY(co_await file.sync());
+  }
+  co_return ok();
+}
+
+template <bool OverASnapshot>
+Act workers_first_writes(Stage& stage) {
+  constexpr ThreadId worker{1};
+  CheckedFile& file = stage.create(0, "image");
+  stage.must(file.set_access(Access::exclusive));
+  stage.must(file.truncate(5 * block_bytes));
+  stage.populate(file, OverASnapshot ? 0 : 4, OverASnapshot ? 5 : 1);
+  if (OverASnapshot) {
+    stage.must(stage.cluster.volume(0).snapshots().create({file.id()}, "old"));
+    stage.must(file.write(4 * block_bytes, page_bytes));
+  }
+  settle(stage);
+  stage.wait_until([&] { return stage.cluster.volume(0).can_use(worker); }, "a session");
+  file.use_thread(worker);
+  stage.must(file.read(0, KiB));
+  return [&] { stage.begin(write_to_each_block(file)); };
+}
+
 // Of a template with one block, and another that only the template reads.
 FileId stopped_clone(Stage& stage) {
   CheckedSnapshots snapshots(stage.referee);
@@ -240,6 +267,8 @@ constexpr CrashOperation operations[] = {
     {"clone", clone, true},
     {"truncate_a_clone", truncate_a_clone, true},
     {"early_answer", early_answer},
+    {"workers_first_writes", workers_first_writes<false>, false, 1},
+    {"workers_early_answers", workers_first_writes<true>, false, 1},
     {"delete_template", delete_template, true},
     {"flatten", flatten, true},
 };

@@ -12,6 +12,7 @@ struct CrashOperation {
   // Sets the scene, and returns what sets host 0 to work without waiting for it.
   std::function<void()> (*prepare)(Stage& stage);
   bool is_long = false;  // so only a thorough run tries every manner at every step
+  uint8_t workers = 0;
 };
 
 std::span<const CrashOperation> crash_operations();

@@ -25,7 +25,9 @@ bool run_trial(const Trial& trial) {
                             trial.operation.name, trial.first.step, int(trial.first.manner),
                             trial.restarts, trial.second ? int(trial.second->step) : -1,
                             trial.second ? int(trial.second->manner) : -1));
-  Stage stage(small_cluster(trial.seed, 4));
+  ClusterOptions options = small_cluster(trial.seed, 4);
+  if (trial.operation.workers > 0) options.workers = trial.operation.workers;
+  Stage stage(std::move(options));
   Interruption first(stage, trial.first.manner);
   std::function<void()> act = trial.operation.prepare(stage);
   auto is_subject = [&](Life& life, const san::CommandView& command) {
