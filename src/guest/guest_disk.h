@@ -31,6 +31,7 @@ struct GuestRequest {
   Buffers data;
   // In place of `data`, for a read that takes its memory late. Each is used only on its thread.
   LateBuffer *workers_memory = nullptr, *cores_memory = nullptr;
+  bool is_steady = false;  // nobody changes a write's data before it has ended, which saves a copy
   ZeroMode zero_mode = ZeroMode::punch;
   bool keeps_size = true;  // of a zeroing
   ThreadId origin;         // where it arrived, and so whose session should carry its data
@@ -57,6 +58,28 @@ class FrontEnd {
   ~FrontEnd() = default;
 };
 
+// A worker's request, from GuestDisk::start() until `waiter` is resumed. It belongs to the caller,
+// who can keep it in a table and use it again.
+class Submission {
+ public:
+  GuestRequest request;  // whose `origin` is the worker
+  FrontEnd* front_end = nullptr;
+  std::coroutine_handle<> waiter;  // or a Callback's handle
+
+  Status status;  // the outcome
+
+ private:
+  friend class GuestDisk;
+
+  void on_served();
+
+  GuestDisk* disk_ = nullptr;
+  GuestRequest* served_ = nullptr;  // `request`, or that of a caller of submit()
+  GuestIo access_;
+  Callback next_;
+  Instant started_;
+};
+
 // It is made and destroyed on the core, when no request is running.
 class GuestDisk {
  public:
@@ -68,17 +91,25 @@ class GuestDisk {
   // A front end asks this before it starts a request.
   ImageQueue& queue() const { return queue_; }
 
+  // From a worker. What that cannot do goes to the core, and so to FrontEnd::serve(). Either way
+  // the waiter is resumed once, on that worker, and never from inside this call.
+  void start(Submission& submission);
   // From `thread`.
   Task<Status> submit(ThreadId thread, GuestRequest& request, FrontEnd& front_end);
   // For a front end that has nothing to add.
   Task<Status> submit(ThreadId thread, GuestRequest& request, Handle& handle);
 
  private:
-  Task<Status> serve_from_worker(ThreadId worker, GuestRequest& request, FrontEnd& front_end);
+  friend Submission;
+
+  Task<Status> serve_from_worker(GuestRequest& request, FrontEnd& front_end);
+  void begin(Submission& submission, GuestRequest& request, Buffers data);
+  void conclude(Submission& submission);
+  Detached take_to_the_core(Submission& submission);
   Task<Status> serve_on_core(GuestRequest& request, FrontEnd& front_end);
-  // Virtual for tests that have no volume.
-  virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);
-  std::shared_ptr<Shortcut> shortcut_of(ThreadId worker);
+  // Virtual for tests that have no volume. `request` is what `access` stands for.
+  virtual void try_shortcut(const GuestRequest& request, GuestIo& access);
+  Shortcut* shortcut_of(ThreadId worker);  // valid until that worker next asks
   void lend(std::shared_ptr<Shortcut> shortcut);
   void count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
              const Status& status);

@@ -6,6 +6,15 @@
 #include "device/scsi/scsi.h"
 
 namespace atsfs {
+namespace {
+
+Command durable_write(const Transfer& write) {
+  Command command = scsi::write(write.first, write.data);
+  scsi::set_fua(command, guard("workers_writes_carry_fua"));
+  return command;
+}
+
+}  // namespace
 
 void WorkerChannel::add(SessionLoan& loan) {
   loans_.at(count_) = &loan;
@@ -33,17 +42,46 @@ SessionLoan& WorkerChannel::choose() {
   return *best;
 }
 
-Task<bool> WorkerChannel::read(Sector first, Buffers into) {
-  return choose().send(worker_, scsi::read(first, into));
+void WorkerChannel::start(Transfer& transfer) {
+  constexpr uint32_t crowd = 16;
+  SessionLoan& loan = choose();
+  if (core_ && loan.load() >= crowd && loan.takes(0, false) && worker_.now() >= next_report_)
+    return void(report_and_start(transfer));
+  const SessionLoan::Sender sender{worker_, transfer.is_done, transfer.waiter};
+  if (!transfer.is_write) return loan.start(sender, scsi::read(transfer.first, transfer.data));
+  if (loan.needs_flushes()) return void(write_and_flush(loan, transfer));
+  loan.start(sender, durable_write(transfer), Durability::by_fua);
 }
 
-Task<bool> WorkerChannel::write(Sector first, Buffers from) {
-  Command command = scsi::write(first, from);
-  SessionLoan& loan = choose();
-  if (loan.needs_flushes())
-    return flushes_.try_emplace(&loan, worker_, loan).first->second.write(command);
-  scsi::set_fua(command, guard("workers_writes_carry_fua"));
-  return loan.send(worker_, command, Durability::by_fua);
+// Not on a kernel device, which would end the command on a thread that may be held up.
+bool WorkerChannel::takes_the_cores_write(uint64_t bytes) const {
+  const SessionLoan* const own = own_;
+  return own && own->takes(bytes, true) && !own->needs_flushes();
+}
+
+void WorkerChannel::start_for(Runtime& core, Transfer& write) {
+  own_.load()->start({core, write.is_done, write.waiter, Lane::metadata}, durable_write(write),
+                     Durability::by_fua);
+}
+
+void WorkerChannel::report_crowding(Runtime& core, std::function<void()> report) {
+  core_ = &core;
+  report_ = std::move(report);
+}
+
+// The transfer goes along, since the Device lasts only as long as it has one.
+Detached WorkerChannel::report_and_start(Transfer& transfer) {
+  next_report_ = worker_.now() + 1min;
+  co_await core_->enter();
+  report_();
+  co_await worker_.enter();
+  start(transfer);
+}
+
+Detached WorkerChannel::write_and_flush(SessionLoan& loan, Transfer& transfer) {
+  SharedFlushes& flushes = flushes_.try_emplace(&loan, worker_, loan).first->second;
+  transfer.is_done = co_await flushes.write(scsi::write(transfer.first, transfer.data));
+  transfer.waiter.resume();
 }
 
 }  // namespace atsfs
