@@ -2,16 +2,12 @@
 
 #include <type_traits>
 
+#include "base/callback.h"
+
 namespace atsfs {
 
-struct TaskGroup::Detached {
-  struct promise_type {
-    Detached get_return_object() { return {}; }
-    std::suspend_never initial_suspend() noexcept { return {}; }
-    std::suspend_never final_suspend() noexcept { return {}; }
-    void return_void() {}
-    void unhandled_exception() { std::terminate(); }
-  };
+struct TaskGroup::Detached : atsfs::Detached {
+  Detached(atsfs::Detached) {}
 };
 
 template <typename T>

@@ -31,6 +31,7 @@ struct GuestRequest {
   Buffers data;
   // In place of `data`, for a read that takes its memory late. Each is used only on its thread.
   LateBuffer *workers_memory = nullptr, *cores_memory = nullptr;
+  bool is_steady = false;  // nobody changes a write's data before it has ended, which saves a copy
   ZeroMode zero_mode = ZeroMode::punch;
   bool keeps_size = true;  // of a zeroing
   ThreadId origin;         // where it arrived, and so whose session should carry its data
@@ -57,6 +58,20 @@ class FrontEnd {
   ~FrontEnd() = default;
 };
 
+// A worker's request, from GuestDisk::start() until `waiter` is resumed. It belongs to the caller,
+// who can keep it in a table and use it again.
+class Submission {
+ public:
+  GuestRequest request;  // whose `origin` is the worker
+  FrontEnd* front_end = nullptr;
+  std::coroutine_handle<> waiter;  // or a Callback's handle
+
+  Status status;  // the outcome
+
+ private:
+  friend class GuestDisk;
+};
+
 // It is made and destroyed on the core, when no request is running.
 class GuestDisk {
  public:
@@ -68,6 +83,9 @@ class GuestDisk {
   // A front end asks this before it starts a request.
   ImageQueue& queue() const { return queue_; }
 
+  // From a worker. What that cannot do goes to the core, and so to FrontEnd::serve(). Either way
+  // the waiter is resumed once, on that worker, and never from inside this call.
+  void start(Submission& submission);
   // From `thread`.
   Task<Status> submit(ThreadId thread, GuestRequest& request, FrontEnd& front_end);
   // For a front end that has nothing to add.
@@ -75,6 +93,7 @@ class GuestDisk {
 
  private:
   Task<Status> serve_from_worker(ThreadId worker, GuestRequest& request, FrontEnd& front_end);
+  Detached serve_for(Submission& submission);
   Task<Status> serve_on_core(GuestRequest& request, FrontEnd& front_end);
   // Virtual for tests that have no volume.
   virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);
