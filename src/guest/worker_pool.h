@@ -34,7 +34,7 @@ class WorkerPool {
    private:
     friend WorkerPool;
     LoadMeter meter_;
-    Instant burst_began_;  // of a ring, and its thread's
+    std::atomic<Instant> burst_began_;  // of a ring, which is on two threads during a move
   };
 
   // The client whose requests come to whichever thread reads them. The core does, to begin with.

@@ -32,6 +32,16 @@ std::optional<Operation> operation_of(Kind kind) {
   }
 }
 
+GuestRequest guest_request_of(const BlockRequest& request, ThreadId origin) {
+  return {.operation = *operation_of(request.kind),
+          .offset = request.offset,
+          .bytes = request.bytes,
+          .data = request.data,
+          .is_steady = true,
+          .zero_mode = request.zero_mode,
+          .origin = origin};
+}
+
 // Only the daemon has an fd proxy. The program of a unit test could not act as a ring proxy.
 bool may_start_a_process(const BackgroundCloser* closer) {
   return closer && closer->fd_proxy() && guard("core_touches_nothing_of_a_guests");
@@ -46,15 +56,18 @@ BlockDevice::BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool,
       workers(pool),
       first_station(pool && guard("core_touches_nothing_of_a_guests") ? pool->next_in_turn()
                                                                       : the_core),
-      rings(loop_of(first_station), may_start_a_process(closer.get()) ? closer : nullptr) {}
+      rings(loop, may_start_a_process(closer.get()) ? closer : nullptr,
+            std::max<size_t>(pool ? pool->count() : 0, 1)) {}
 
 EventLoop& BlockDevice::loop_of(ThreadId thread) const {
   return thread == the_core ? loop : workers->loop(thread);
 }
 
-DiskShape BlockDevice::shape_on(ThreadId thread) const {
-  if (thread == the_core) return {disk.size(), disk.is_read_only()};
-  return {size_.load(std::memory_order_relaxed), is_read_only_};
+void BlockDevice::learn_size() {
+  if (!rings.memory()) return;
+  Hatch::Head& head = rings.memory()->hatch().head;
+  if (head.disk_size != disk.size()) head.disk_size = disk.size();
+  if (disk.is_read_only()) head.is_read_only = true;
 }
 
 void BlockDevice::set_phase(Phase phase) {
@@ -62,19 +75,23 @@ void BlockDevice::set_phase(Phase phase) {
 }
 
 Task<BlockDevice::Answer> BlockDevice::execute(const BlockRequest& request, ThreadId here) {
-  const std::optional<Operation> operation = operation_of(request.kind);
-  if (!operation)
+  if (!operation_of(request.kind))
     co_return co_await run_on(loop, loop_of(here), [&] { return answer_without_io(request); });
-  GuestRequest guest_request{.operation = *operation,
-                             .offset = request.offset,
-                             .bytes = request.bytes,
-                             .data = request.data,
-                             .zero_mode = request.zero_mode,
-                             .origin = here};
+  GuestRequest guest_request = guest_request_of(request, here);
   const Status status = co_await guest_disk_.submit(here, guest_request, *this);
-  if (status) co_return VIRTIO_BLK_S_OK;
+  co_return answer_for(status);
+}
+
+void BlockDevice::start(const BlockRequest& request, ThreadId worker, Submission& submission) {
+  submission.request = guest_request_of(request, worker);
+  submission.front_end = this;
+  guest_disk_.start(submission);
+}
+
+BlockDevice::Answer BlockDevice::answer_for(const Status& status) const {
+  if (status) return VIRTIO_BLK_S_OK;
   const bool is_put_off = phase_ == Phase::leaving || failed_with(status, Code::interrupted);
-  co_return is_put_off ? Answer() : VIRTIO_BLK_S_IOERR;
+  return is_put_off ? Answer() : VIRTIO_BLK_S_IOERR;
 }
 
 Task<BlockDevice::Answer> BlockDevice::answer_without_io(const BlockRequest& request) {
@@ -90,9 +107,11 @@ Task<BlockDevice::Answer> BlockDevice::answer_without_io(const BlockRequest& req
 }
 
 Task<Status> BlockDevice::serve(GuestRequest& request) {
-  if (request.origin != the_core) {
+  const bool has_shrunk =
+      request.offset + request.bytes > disk.size() && guard("request_is_within_disk");
+  if (has_shrunk) {
     learn_size();
-    if (request.offset + request.bytes > size_) co_return fail(Code::io, "the disk has shrunk");
+    co_return fail(Code::io, "the disk has shrunk");
   }
   Status status = co_await disk.serve(request);
   if (lacks_space(status)) {  // QEMU cannot pause a guest for us, so its request waits

@@ -1,5 +1,5 @@
 // What the queues of one guest's disk share, and how one of its requests is carried out. It
-// is the core's, but a queue on a worker may read what only a message changes.
+// is the core's, unless a function says otherwise.
 #pragma once
 
 #include <atomic>
@@ -23,14 +23,16 @@ class BlockDevice final : private FrontEnd {
   BlockDevice(EventLoop& event_loop, Disk& served, WorkerPool* pool,
               const std::shared_ptr<BackgroundCloser>& closer);
 
-  void learn_size() { size_ = disk.size(); }
+  // Tells the ring proxy, which checks each request against that.
+  void learn_size();
 
   // For any thread.
   // The status for the guest, or none if the request must be made again.
   using Answer = std::optional<uint8_t>;
   Task<Answer> execute(const BlockRequest& request, ThreadId here);
-  // A worker's may be old.
-  DiskShape shape_on(ThreadId thread) const;
+  // The same in two steps, for a read, a write or a sync on a worker.
+  void start(const BlockRequest& request, ThreadId worker, Submission& submission);
+  Answer answer_for(const Status& status) const;
   EventLoop& loop_of(ThreadId thread) const;
   ImageQueue& image_queue() const { return guest_disk_.queue(); }
 
@@ -44,15 +46,11 @@ class BlockDevice final : private FrontEnd {
   EventLoop& loop;
   Disk& disk;
   WorkerPool* const workers;
-  // Where its queues start. A guest's eventfd can block whoever touches it, and the core has the
-  // heartbeat to keep, so this is a worker.
+  // Where its queues start. The core has the heartbeat to keep, so this is a worker.
   const ThreadId first_station;
   RingProxy rings;
-  bool has_log = false;
   uint64_t features = 0;
-  bool claimed = false;              // no request is taken until it is
-  std::atomic<bool> jammed = false;  // its QEMU made an interrupt block, and gets no more
-  Signal changed{loop};              // something that a queue may be waiting for
+  bool claimed = false;  // no request is taken until it is
 
  private:
   Handle* handle() override { return disk.handle(); }
@@ -63,8 +61,6 @@ class BlockDevice final : private FrontEnd {
   bool must_sync_changes() const;
 
   GuestDisk& guest_disk_ = disk.guest_disk();
-  const bool is_read_only_ = disk.is_read_only();
-  std::atomic<uint64_t> size_ = 0;  // for workers
   std::atomic<Phase> phase_ = Phase::running;
   std::optional<Instant> last_complaint_;
 };

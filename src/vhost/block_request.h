@@ -8,7 +8,7 @@
 namespace atsfs::vhost {
 
 struct BlockRequest {
-  enum class Kind { read, write, sync, zero, identify, malformed, unsupported };
+  enum class Kind : uint8_t { read, write, sync, zero, identify, malformed, unsupported };
 
   Kind kind = Kind::malformed;
   uint64_t offset = 0;
@@ -20,6 +20,7 @@ struct BlockRequest {
   uint64_t weight() const { return kind == Kind::zero ? 2 * MiB : bytes; }  // as if in bytes
   bool moves_data() const { return kind == Kind::read || kind == Kind::write; }
   bool fills_data() const { return kind == Kind::read || kind == Kind::identify; }
+  bool has_data() const { return bytes > 0 && (moves_data() || fills_data()); }
 };
 
 // Strips the header and the status byte off `chain`. A request that comes back as anything but

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <asio/post.hpp>
+
 #include "base/hooks.h"
 #include "machine/cgroups.h"
 #include "machine/process.h"
@@ -15,8 +17,8 @@ constexpr uint64_t offered_protocol_features = protocol_many_queues | protocol_s
 constexpr Duration claim_retry_interval = 20ms;
 constexpr Duration closer_interval = 5ms;
 constexpr Duration fragment_interval = 20ms, repeats_interval = 1ms;
-constexpr Duration penalty_for_jamming = 2s, gap_between_proxies = 1s;
-constexpr Duration announcement_interval = 500ms;
+constexpr Duration gap_between_proxies = 1s;
+constexpr Duration announcement_interval = 500ms, trim_interval = 1s;
 
 Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_kind)() const) {
   if (message.descriptors.size() != 1 || !(message.descriptors[0].*is_of_kind)()) {
@@ -28,23 +30,6 @@ Result<Descriptor> take_descriptor(Message& message, bool (Descriptor::*is_of_ki
 
 bool switches_cache_on(const Message& message) {
   return message.header.verb == Verb::set_config && message.as<ConfigWindow>().content[0] != 0;
-}
-
-// Such a message changes nothing that the other rings read.
-std::optional<uint32_t> only_ring_of(const Message& message) {
-  switch (message.header.verb) {
-    case Verb::set_ring_size:
-    case Verb::set_ring_base:
-    case Verb::set_ring_address:
-    case Verb::set_ring_enable:
-    case Verb::set_ring_error:
-    case Verb::set_ring_kick:
-    case Verb::set_ring_call:
-    case Verb::get_ring_base:
-      return message.as<RingNumber>().ring & ring_index_mask;
-    default:
-      return std::nullopt;
-  }
 }
 
 }  // namespace
@@ -71,12 +56,13 @@ Task<> Connection::run() {
   }
   if (!has_lost_its_proxy) kept_->abandon();
   device_.rings.lose_patience();
-  co_await keep_queues_at_home();
   // QEMU must not see us go while we may still write to the guest's memory.
   co_await stop(started_queues());
   co_await claiming_.wait_until_fewer_than(1);
+  co_await stations_.close();
+  co_await device_.rings.close();
   if (has_lost_its_proxy) {
-    co_await device_.loop.sleep(device_.jammed ? penalty_for_jamming : gap_between_proxies);
+    co_await device_.loop.sleep(gap_between_proxies);
     if (wants_another_proxy() && kept_->rewind()) co_return;
     kept_->abandon();
   }
@@ -84,8 +70,6 @@ Task<> Connection::run() {
   if (device_.phase() == BlockDevice::Phase::leaving) co_await settle(/*migrating=*/false);
   ATSFS_ASSERT(started_queues().empty());
   close_socket();
-  // Or it could come straight back, and hold the event loop again.
-  if (device_.jammed) co_await device_.loop.sleep(penalty_for_jamming);
 }
 
 std::optional<Connection::Remains> Connection::take_remains() {
@@ -93,12 +77,9 @@ std::optional<Connection::Remains> Connection::take_remains() {
   return Remains{Descriptor(socket_.release(), closer_), std::move(kept_)};
 }
 
-Task<> Connection::keep_queues_at_home() {
-  for (auto& [index, ring] : queues_) co_await ring.keep_at_home();
-}
-
-void Connection::let_queues_go() {
-  for (auto& [index, ring] : queues_) ring.let_go();
+Task<Status> Connection::route_queues() {
+  for (auto& [index, ring] : queues_) CO_TRY(co_await ring.route());
+  co_return ok();
 }
 
 void Connection::close_socket() {
@@ -113,6 +94,17 @@ bool Connection::is_connected() {
 void Connection::look_after_proxy() {
   if (!is_connected()) device_.rings.lose_patience();
   if (socket_.is_open() && !device_.rings.check_is_alive()) socket_.cancel();
+  const std::shared_ptr<HatchMemory>& memory = device_.rings.memory();
+  if (!memory) return;
+  if (Hatch::Head& head = memory->hatch().head; head.has_complaint) {
+    device_.complain("a ring is out of use until the guest resets it",
+                     {Code::invalid, head.complaint.get()});
+    head.has_complaint = false;
+  }
+  if (memory->has_idle_pages() && device_.loop.now() >= next_trim_) {
+    next_trim_ = device_.loop.now() + trim_interval;
+    asio::post(device_.loop_of(device_.first_station).context(), [memory] { memory->trim(); });
+  }
 }
 
 void Connection::leave() {
@@ -122,6 +114,7 @@ void Connection::leave() {
 }
 
 void Connection::announce_size() {
+  device_.learn_size();
   const ConnectionState& state = kept_->state;
   if (state.has_shown_size && state.shown_size == device_.disk.size()) return;
   // QEMU drops the message while its device is stopped, so only its asking shows that it has heard.
@@ -144,13 +137,12 @@ Task<Status> Connection::carry_on() {
   const bool must_finish_settling =
       kept_->state.is_settling && guard("cut_off_settling_is_finished");
   if (must_finish_settling) device_.claimed = true;
-  co_return ok();
+  co_return co_await route_queues();
 }
 
 Task<Status> Connection::converse() {
   const int socket = socket_.native_handle();
   MessageReader reader(closer_);
-  let_queues_go();
   while (device_.phase() != BlockDevice::Phase::leaving) {
     CO_TRY(device_.rings.check_is_alive());
     if (closer_ && closer_->is_full()) {
@@ -161,15 +153,8 @@ Task<Status> Connection::converse() {
     }
     CO_ASSIGN(std::optional<Message> message, reader.peek(socket));
     if (message) {
-      // To fetch every ring for each ring's messages would lengthen a migration's downtime.
-      if (const std::optional<uint32_t> index = only_ring_of(*message); !index) {
-        co_await keep_queues_at_home();
-      } else if (queues_.contains(*index)) {
-        co_await queues_.at(*index).keep_at_home();
-      }
       CO_TRY(co_await deal_with(*message));
       reader.note_taken(kept_->receipts().taking);
-      let_queues_go();
       co_await device_.loop.yield();
     } else if (!has_input(socket)) {
       co_await readable(socket_);
@@ -220,15 +205,13 @@ Task<Result<Connection::Reply>> Connection::handle(Message& message) {
     case Verb::set_features:
       device_.features = message.as<uint64_t>();
       CO_TRY(co_await device_.rings.call(
-          device_.loop, {.kind = RingCall::Kind::set_logging, .is_logging = device_.is_logging()}));
-      device_.changed.notify_all();
+          {.kind = RingCall::Kind::set_logging, .is_logging = device_.is_logging()}));
+      CO_TRY(co_await route_queues());
       co_return Reply();
     case Verb::set_log_base: {
       CO_ASSIGN(const Descriptor file, take_descriptor(message, &Descriptor::is_memory));
       const RingCall call{.kind = RingCall::Kind::set_log, .window = message.as<FileWindow>()};
-      CO_TRY(co_await device_.rings.call(device_.loop, call, {}, {&file, 1}));
-      device_.has_log = true;
-      device_.changed.notify_all();
+      CO_TRY(co_await device_.rings.call(call, {&file, 1}));
       co_return Message::of(Verb::set_log_base, uint64_t(0));
     }
     case Verb::set_inflight:
@@ -237,6 +220,12 @@ Task<Result<Connection::Reply>> Connection::handle(Message& message) {
     case Verb::set_ring_address: {
       CO_ASSIGN(Queue * ring, queue(message.as<RingNumber>().ring & ring_index_mask));
       CO_TRY(co_await ring->set_addresses(message.as<RingAddresses>()));
+      co_return Reply();
+    }
+    case Verb::set_ring_enable: {
+      CO_ASSIGN(Queue * ring, queue(message.as<RingNumber>().ring & ring_index_mask));
+      ring->set_enabled(message.as<RingNumber>().number != 0);
+      CO_TRY(co_await ring->route());
       co_return Reply();
     }
     case Verb::set_memory_table:
@@ -293,9 +282,6 @@ Status Connection::configure_ring(Message& message) {
     case Verb::set_ring_base:
       ring->setup.next_available = number;
       return ok();
-    case Verb::set_ring_enable:
-      ring->set_enabled(number != 0);
-      return ok();
     case Verb::set_ring_error:  // QEMU would only log it, as we do
       return ok();
     default:
@@ -310,13 +296,12 @@ Task<Status> Connection::set_call(Message& message) {
   if (!(index & ring_has_no_descriptor)) {
     CO_ASSIGN(call, take_descriptor(message, &Descriptor::is_event));
   }
-  co_await ring->set_call(std::move(call));
-  co_return ok();
+  co_return co_await ring->set_call(std::move(call));
 }
 
 Result<Queue*> Connection::queue(uint32_t index) {
   if (index >= max_queues) return fail(Code::invalid, "a disk has at most {} queues", max_queues);
-  return &queues_.try_emplace(index, device_, index).first->second;
+  return &queues_.try_emplace(index, device_, stations_, index).first->second;
 }
 
 std::vector<Queue*> Connection::started_queues() {
@@ -336,7 +321,7 @@ Task<Status> Connection::put_proxy_beside_qemu() {
   const bool must_join = peer.pid != 0 && !(peer.uid == 0 && has_peer_ended(socket)) &&
                          can_join_cgroups() && guard("qemu_pays_for_its_ring_proxy");
   const RingCall call{.kind = RingCall::Kind::join_cgroup, .qemu = must_join ? peer.pid : 0};
-  const Result<RingReply> joined = co_await device_.rings.call(device_.loop, call);
+  const Result<RingReply> joined = co_await device_.rings.call(call);
   if (peer.uid == 0) co_return ok();
   if (must_join && has_peer_ended(socket))
     co_return fail(Code::denied, "the process that connected has ended; let QEMU itself connect");
@@ -351,7 +336,7 @@ Task<Status> Connection::set_memory_table(Message& message) {
   co_await stop(started);
   ATSFS_ASSERT(started_queues().empty());
   const RingCall call{.kind = RingCall::Kind::set_table, .table = message.as<MemoryTable>()};
-  CO_TRY(co_await device_.rings.call(device_.loop, call, {}, message.descriptors));
+  CO_TRY(co_await device_.rings.call(call, message.descriptors));
   for (Queue* ring : started) CO_TRY(co_await start(*ring));
   co_return ok();
 }
@@ -361,7 +346,7 @@ Task<Status> Connection::start_ring(Message& message) {
   CO_ASSIGN(Queue * ring, queue(index));
   CO_ASSIGN(Descriptor kick, take_descriptor(message, &Descriptor::is_event));
   co_await stop({ring});
-  CO_TRY(ring->set_kick(std::move(kick)));
+  CO_TRY(co_await ring->set_kick(std::move(kick)));
   ring->setup.event_index = device_.has_feature(VIRTIO_RING_F_EVENT_IDX);
   co_return co_await start(*ring);
 }
@@ -388,13 +373,13 @@ Task<> Connection::claim_disk() {
     if (device_.claimed) break;
     co_await device_.loop.sleep(claim_retry_interval);
   }
-  device_.changed.notify_all();
+  (void)co_await route_queues();  // or else the connection ends
 }
 
 Task<> Connection::stop(std::vector<Queue*> queues) {
   if (std::ranges::none_of(queues, &Queue::is_started)) co_return;
   device_.set_phase(BlockDevice::Phase::draining);
-  for (Queue* ring : queues) ring->begin_stop();
+  for (Queue* ring : queues) co_await ring->begin_stop();
   for (Queue* ring : queues) co_await ring->finish_stop();
   device_.set_phase(BlockDevice::Phase::running);
 }
@@ -415,13 +400,14 @@ Task<Result<Connection::Reply>> Connection::stop_ring(uint32_t index) {
 
 // The reply to a stop says that they were answered. QEMU may have disabled the ring by now.
 Task<> Connection::take_repeats(Queue& ring, bool is_enabled) {
-  if (!ring.has_repeats()) co_return;
+  bool has_repeats = co_await ring.has_repeats();
+  if (!has_repeats) co_return;
   device_.set_phase(BlockDevice::Phase::draining);
   ring.set_enabled(true);
-  while (ring.has_repeats() && device_.phase() != BlockDevice::Phase::leaving && is_connected()) {
-    ring.let_go();
+  (void)co_await ring.route();
+  while (has_repeats && device_.phase() != BlockDevice::Phase::leaving && is_connected()) {
     co_await device_.loop.sleep(repeats_interval);
-    co_await ring.keep_at_home();
+    has_repeats = co_await ring.has_repeats();
   }
   ring.set_enabled(is_enabled);
 }
@@ -455,6 +441,7 @@ Result<Connection::Reply> Connection::get_config(ConfigWindow window) {
   std::array<uint8_t, max_config_bytes> whole{};
   std::memcpy(whole.data(), &config, sizeof config);
   std::copy_n(whole.begin() + window.offset, window.bytes, window.content.begin());
+  device_.learn_size();
   kept_->state.has_shown_size = true;
   kept_->state.shown_size = device_.disk.size();
   next_announcement_ = {};
@@ -488,7 +475,7 @@ Task<Status> Connection::set_inflight_area(Message& message) {
   }
   CO_ASSIGN(const Descriptor file, take_descriptor(message, &Descriptor::is_memory));
   const RingCall call{.kind = RingCall::Kind::set_inflight_area, .window = window};
-  CO_TRY(co_await device_.rings.call(device_.loop, call, {}, {&file, 1}));
+  CO_TRY(co_await device_.rings.call(call, {&file, 1}));
   co_return ok();
 }
 

@@ -32,15 +32,15 @@ class Connection {
   void leave();
   // Tells the guest unless it has been shown the present size on this connection. Call it often.
   void announce_size();
-  // Ends the connection if its ring proxy has died, and a stuck proxy if QEMU has. Call it often.
+  // Ends the connection if its ring proxy has died, and a stuck proxy if QEMU has. It also frees
+  // idle buffers. Call it often.
   void look_after_proxy();
 
  private:
   using Reply = std::optional<Message>;
 
   void close_socket();
-  Task<> keep_queues_at_home();
-  void let_queues_go();
+  Task<Status> route_queues();
   Task<Status> carry_on();
   Task<Status> converse();
   Task<Status> deal_with(Message& message);
@@ -72,7 +72,8 @@ class Connection {
   std::unique_ptr<KeptConnection> kept_;
   Descriptor back_channel_;
   bool is_proxy_placed_ = false;
-  Instant next_announcement_;
+  Instant next_announcement_, next_trim_;
+  Stations stations_{device_};
   std::map<uint32_t, Queue> queues_;
   std::set<Queue*> unsettled_;  // started since the guest last stopped
   TaskGroup claiming_{device_.loop};

@@ -40,8 +40,9 @@ class Descriptor {
   // On tmpfs or hugetlbfs. A page fault on any other file could wait for anything, even for us.
   bool is_memory() const;
 
-  // For an eventfd. False, within a tenth of a second, if the front end has jammed its counter.
-  bool signal() const;
+  // For an eventfd. It blocks while a front end keeps the counter full, so only a ring proxy
+  // signals one of theirs.
+  void signal() const;
   bool is_full() const;
 
  private:
@@ -49,6 +50,7 @@ class Descriptor {
   std::shared_ptr<BackgroundCloser> closer_;
 };
 
+Result<Descriptor> make_event();
 void clear_event(int descriptor);
 
 // co_await readable(stream): an error if the stream was cancelled or closed meanwhile.

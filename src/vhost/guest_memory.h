@@ -28,6 +28,7 @@ class GuestMemory {
 
   Status set_log(const Descriptor& file, FileWindow window);
   void set_logging(bool on) { logging_ = on; }
+  bool lacks_its_log() const { return logging_ && !log_; }
   // After the write, or QEMU might copy the page in between and think it clean.
   void log_write(GuestRange range) const {
     if (logging_ && log_) mark(range);

@@ -10,60 +10,58 @@
 // - After a call has gone unanswered, every call fails.
 #pragma once
 
-#include <deque>
-
 #include "base/event_loop.h"
-#include "base/signal.h"
-#include "restart/memory_file.h"
+#include "base/semaphore.h"
+#include "vhost/hatch_memory.h"
 #include "vhost/proxy_process.h"
 #include "vhost/ring_server.h"
 
 namespace atsfs::vhost {
 
+// It is the core's, unless a function says otherwise.
 class RingProxy {
  public:
-  static constexpr uint64_t max_copy_bytes = 256 * KiB;
-
-  // Its calls go out from `home`. A process that is slow to end counts against `closer`, so that no
-  // QEMU can leave many. With no closer it has no process, which is for tests.
-  RingProxy(EventLoop& home, std::shared_ptr<BackgroundCloser> closer);
+  // A process that is slow to end counts against `closer`, so that no QEMU can leave many. With no
+  // closer there is no process and the core does its work, which is for tests.
+  RingProxy(EventLoop& core, std::shared_ptr<BackgroundCloser> closer, size_t threads);
   RingProxy(const RingProxy&) = delete;
   ~RingProxy();
 
-  // From any thread, whose loop is `here`. The first starts the process, and comes from the core.
-  Task<Result<RingReply>> call(EventLoop& here, RingCall call, std::span<uint8_t> data = {},
-                               std::span<const Descriptor> files = {});
-  // The rest on the core. From now on, a call that takes seconds ends the process.
+  // The first starts the process.
+  Task<Result<RingReply>> call(RingCall call, std::span<const Descriptor> files = {});
+  // From now on, a call that takes seconds ends the process.
   void lose_patience() { is_impatient_ = true; }
   Status check_is_alive() const;
   bool has_failed() const { return cannot_start_ || !check_is_alive(); }
+  Task<> close();  // before it is destroyed
+
+  // These for any thread. The first is null until a call has been made.
+  const std::shared_ptr<HatchMemory>& memory() const { return memory_; }
+  const Descriptor& bell() const { return bell_; }
+  // A call has gone unanswered, so no order will be carried out.
+  bool is_given_up() const { return is_given_up_.load(std::memory_order_relaxed); }
 
  private:
-  struct Waiting {
-    const RingCall& call;
-    std::span<uint8_t> data;
-    std::span<const Descriptor> files;
-    std::optional<Result<RingReply>> reply{};
-  };
-
   Status start();
-  std::vector<Waiting*> pack_batch();
-  Task<bool> exchange(uint32_t calls, std::span<const Descriptor> files);
-  Task<> send_batch();
-  Task<Result<RingReply>> call_from_home(const RingCall& call, std::span<uint8_t> data,
-                                         std::span<const Descriptor> files);
+  Status start_process(const HatchMemory& memory);
+  Status start_on_the_core(Hatch& hatch);
+  Task<> pump_on_the_core();
+  Task<bool> exchange(std::span<const Descriptor> files);
 
-  EventLoop& home_;
+  EventLoop& core_;
   const std::shared_ptr<BackgroundCloser> closer_;
-  std::optional<RingServer> local_;
+  const size_t threads_;
+  std::shared_ptr<HatchMemory> memory_;
+  Descriptor bell_;
   std::shared_ptr<ProxyProcess> process_;
   FileDescriptor channel_;
-  std::unique_ptr<MemoryFile> hatch_;  // for calls and data; no tenant has this file
-  std::deque<Waiting*> line_;
-  bool is_sending_ = false;
-  bool cannot_start_ = false;
-  Signal batch_ended_{home_};
-  std::atomic<bool> is_impatient_ = false, is_given_up_ = false;
+  Semaphore turn_{core_};
+  bool cannot_start_ = false, is_impatient_ = false;
+  std::atomic<bool> is_given_up_ = false;
+
+  std::unique_ptr<RingServer> local_;
+  asio::posix::stream_descriptor local_events_{core_.context()};
+  TaskGroup local_work_{core_};
 };
 
 // The whole life of that process.

@@ -136,8 +136,9 @@ class Attack {
   uint32_t below(uint32_t limit) { return input_.ConsumeIntegralInRange<uint32_t>(0, limit - 1); }
   // A guest may keep its queue busy for ever, so this does not wait for quiet.
   void settle() {
-    loop_.context().restart();
-    for (int turns = 0; turns < 16 && loop_.context().poll_one() > 0; ++turns) continue;
+    constexpr int quiet_turns = 3;  // a Watcher's work does not show
+    for (int turns = 0, quiet = 0; turns < 24 && quiet < quiet_turns; ++turns)
+      quiet = loop_.poll_once() ? 0 : quiet + 1;
   }
 
   EventLoop& loop_;

@@ -1,0 +1,117 @@
+// Runs the requests that a ring proxy offers to one thread, as fast as the guest's Lane allows. A
+// request whose data is on the stage, and a sync, need no coroutine, allocation or timer.
+//
+// Invariants:
+// - Offers are started in order. One that is not started can be withdrawn, and goes back into its
+//   ring, so a stop need not wait for the caps.
+// - The array's connection, which all guests share, meets only copies of a guest's data.
+#pragma once
+
+#include <bitset>
+#include <deque>
+
+#include "vhost/block_device.h"
+
+namespace atsfs::vhost {
+
+// By ring. Null for one that is not on a worker.
+using PoolsClients = std::array<std::atomic<WorkerPool::Queue*>, max_queues>;
+
+// It is made and destroyed on the core, and otherwise belongs to its thread.
+class Station final : public EventLoop::Watcher, EventLoop::Poller {
+ public:
+  Station(BlockDevice& device, const PoolsClients& clients, ThreadId thread, Descriptor bell);
+
+  const Descriptor& bell() const { return bell_; }
+  // For a ring that makes no more offers. False if some of its requests still run after a while.
+  Task<bool> drain(uint32_t ring);
+  Task<> close();  // once every ring is drained
+
+ private:
+  using Lane = ImageQueue::Lane;
+  using Answer = BlockDevice::Answer;
+
+  struct Plain : Submission {
+    void end() { station->end_plain(*this); }
+
+    Station* station = nullptr;
+    Offer offer;
+    Lane::Running running{};
+    iovec data{};
+    Callback ended;
+  };
+
+  void on_ready(uint32_t events) override;
+  bool poll() override;
+  bool prepare_to_sleep() override;
+  void stay_active();
+  bool has_news_of_copies() const;
+
+  Lane& lane() { return device_.image_queue().lane(thread_); }
+  void take_offers();
+  bool may_start(const Offer& offer);
+  Task<> wait_for_the_lane();
+  void withdraw_offers(uint32_t ring);
+
+  void start(const Offer& offer, Instant now);
+  Lane::Running note_start(const Offer& offer);
+  void start_plain(const Offer& offer, Lane::Running running);
+  void end_plain(Plain& plain);
+
+  // How one attempt at a request has ended.
+  struct Attempt {
+    Answer answer;
+    bool is_answered = false;  // together with the last of its data
+  };
+  Task<> serve(Offer offer, Lane::Running running);
+  Task<> repeat(Offer offer);
+  void conclude(const Offer& offer, Attempt attempt);
+  Task<Attempt> attempt(Offer offer, Lane::Running running);
+  Task<Attempt> execute_in_the_arena(Offer offer, uint32_t page, uint64_t piece_bytes);
+  Task<bool> wait_to_repeat();
+
+  void give(const Order& order);
+  Task<bool> have_copied(Order order);
+  void ring_proxy();
+  void flush();
+
+  BlockDevice& device_;
+  const PoolsClients& clients_;
+  const ThreadId thread_;
+  EventLoop& loop_;
+  HatchMemory& memory_;
+  Hatch& hatch_;
+  Channel& channel_;
+  const Descriptor bell_;
+
+  bool is_active_ = false, is_flush_due_ = false, is_closing_ = false;
+  bool is_waiting_for_the_lane_ = false, knows_debt_for_next_offer_ = false;
+  uint32_t next_offer_ = 0, offers_seen_ = 0, orders_seen_popped_ = 0, awaited_copies_ = 0;
+  Semaphore::Permit turn_;  // no other front end has its lane
+  ImageQueue::Debt debt_;
+  std::bitset<decltype(Channel::offers)::capacity> withdrawn_;
+  Callback flush_;
+  std::deque<Plain> plain_;  // by number
+  Signal copied_{loop_}, ended_{loop_};
+  TaskGroup tasks_{loop_};
+  std::array<uint16_t, max_queues> running_by_ring_{};
+};
+
+// The stations of one connection. It is the core's.
+class Stations {
+ public:
+  explicit Stations(BlockDevice& device) : device_(device) {}
+
+  Task<Status> open(ThreadId thread);  // unless it has that one
+  Task<bool> drain(ThreadId thread, uint32_t ring);
+  Task<> close();
+  auto& pools_client(uint32_t ring) { return clients_.at(ring); }
+
+ private:
+  BlockDevice& device_;
+  Semaphore opening_{device_.loop};
+  PoolsClients clients_{};
+  std::array<std::unique_ptr<Station>, max_threads> by_thread_;
+};
+
+}  // namespace atsfs::vhost
