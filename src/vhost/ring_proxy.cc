@@ -82,7 +82,7 @@ Task<Result<RingReply>> RingProxy::call(RingCall call, std::span<const Descripto
     CO_TRY(started);
   }
   if (local_) {
-    local_events_.cancel();
+    if (local_events_.is_open()) local_events_.cancel();
     co_return local_->serve(call, files);
   }
   const auto turn = co_await turn_.acquire();
