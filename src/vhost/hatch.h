@@ -68,7 +68,7 @@ class alignas(64) SleepFlag {
   std::atomic<bool> is_raised_;
 };
 
-struct alignas(32) Offer {
+struct Offer {
   static constexpr uint8_t not_staged = UINT8_MAX;
 
   bool is_staged() const { return staged_at != not_staged; }
