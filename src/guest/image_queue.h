@@ -47,10 +47,6 @@ class ImageQueue {
     void wake() { room_.notify_all(), woken_.notify_all(); }
     Signal& woken() { return woken_; }
 
-    // Once one may start: how many may, if all but the last weigh no more than this.
-    static constexpr uint64_t small_request_bytes = 4 * KiB;
-    uint32_t room_for_small_requests() const;
-
     auto take_turn() { return turn_.acquire(); }  // the rings get theirs in order
     bool is_turn_over() const;
     // The caller keeps its turn meanwhile, so the guest's other rings wait too.

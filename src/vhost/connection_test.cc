@@ -7,6 +7,7 @@
 
 #include <asio/post.hpp>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "tests/support/memory_disk.h"
@@ -417,6 +418,53 @@ TEST_F(SessionTest, QueuesThatMoveBetweenThreadsAnswerEachRequestOnceAndRightly)
       if (turn % 3000 == 0) ASSERT_TRUE(client.stop() && client.start());
     }
   }
+}
+
+// More of them than the stage holds, and some too large for it, with stops that withdraw offers.
+TEST_F(SessionTest, RequestsOfEverySizeKeepTheirOwnData) {
+  constexpr uint32_t slots = 32, slot_bytes = disk_bytes / slots;
+  on_server([&] { uses_workers_ = true; });
+  VhostClient& client = connect({.queues = 2, .depth = slots / 2, .buffer_bytes = slot_bytes});
+  std::mt19937 random(1);
+  for (int round = 0; round < 100; ++round) {
+    std::vector<Bytes> written(slots);
+    for (const uint32_t type : {VIRTIO_BLK_T_OUT, VIRTIO_BLK_T_IN}) {
+      for (uint32_t slot = 0; slot < slots; ++slot) {
+        Bytes& data = written[slot];
+        std::ranges::fill(client.buffer(slot), 0);
+        if (type == VIRTIO_BLK_T_OUT) {
+          data.resize((random() % (1U << random() % 10) + 1) * sector_bytes);
+          std::ranges::generate(data, [&] { return uint8_t(random()); });
+          std::ranges::copy(data, client.buffer(slot).begin());
+        }
+        client.submit({type, slot, slot * slot_bytes, data.size()});
+      }
+      client.kick();
+      if (round % 4 == 0) ASSERT_TRUE(client.stop() && client.start());
+      const std::vector<uint32_t> answered = wait_for_successes(slots);
+      ASSERT_EQ(std::set(answered.begin(), answered.end()).size(), slots);
+      ASSERT_THAT(answered, testing::Each(testing::Lt(slots)));
+    }
+    for (uint32_t slot = 0; slot < slots; ++slot)
+      ASSERT_TRUE(
+          std::ranges::equal(client.buffer(slot).first(written[slot].size()), written[slot]));
+  }
+  EXPECT_EQ(on_server([&] { return disk_.writes; }), 100 * slots);
+}
+
+TEST_F(SessionTest, AStopWaitsForRepeatsButNotForTheCapsOfAnotherRing) {
+  on_server([&] { disk_.hold_from(0); });
+  VhostClient& client = connect({.queues = 2, .depth = 128, .buffer_bytes = 4 * KiB});
+  client.submit(write_of(1));
+  client.kick();
+  wait_until([&] { return disk_.running == 1; });
+  on_server([&] { session_->leave(), disk_.failure = Code::fenced, disk_.release(); });
+  wait_until([&] { return !session_; });
+  on_server([&] { disk_.failure.reset(), disk_.caps().set({.bytes = 1}); });
+  for (uint32_t slot = 0; slot < 256; slot += 2) client.submit(read_of(slot));
+  ASSERT_TRUE(client.reconnect() && client.stop());
+  EXPECT_EQ(on_server([&] { return disk_.writes; }), 1);
+  EXPECT_LT(on_server([&] { return disk_.reads; }), 128);
 }
 
 TEST_F(SessionTest, AMessageIsAnsweredWhileAWorkersRequestsWait) {

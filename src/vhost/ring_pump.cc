@@ -6,6 +6,7 @@ namespace atsfs::vhost {
 namespace {
 
 constexpr uint32_t most_taken_in_a_row = 16;
+constexpr size_t most_kept_pieces = 256;  // of a chain that waits to be used again
 
 unsigned __int128 first_pages(uint64_t count) {
   return count == 0 ? 0 : ~static_cast<unsigned __int128>(0) >> (Hatch::most_stage_pages - count);
@@ -204,6 +205,8 @@ void RingPump::release(Outlet& outlet, Taken& taken) {
   std::exchange(taken.port, nullptr)->running_repeats -= offer.is_a_repeat;
   outlet.free_numbers.push_back(offer.number);
   --running_;
+  if (taken.chain.readable.capacity() + taken.chain.writable.capacity() > most_kept_pieces)
+    taken.chain = {};
 }
 
 void RingPump::send_interrupts() {
