@@ -14,6 +14,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [What keeping tenants apart costs](cost-of-ring-proxies.md)
 - [Why a takeover waits for what it cannot read](unreadable-at-a-takeover.md)
 - [A process for each socket's guest memory](tenants-apart.md)
+- [A ring proxy that takes requests by itself](ring-channels.md)
 - [What digests cost](cost-of-digests.md)
 - [Who meets a damaged slot](damaged-slots.md)
 - [What the fixes on the data path cost](cost-of-bounded-requests.md)
