@@ -53,6 +53,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Snapshots: several versions of a MiB](snapshots.md)
 - [The early answer: a first write over older data in one round trip](early-answer.md)
 - [The collector](collector.md)
+- [Merging the smaller side](merging-down.md)
 - [Keeping a clone's origin, and flattening](origins.md)
 - [Searching a full volume](full-volume.md)
 - [Clones: making one, and reading through its origin](clones.md)

@@ -5,9 +5,12 @@
 // batches, and a new survey follows. The collection is over when a survey finds nothing, under one
 // table from its beginning to its end.
 //
-// A batch is: fill, list the garbage, checkpoint, raise reuse_count, outwait this host's older
-// requests, drop. That order keeps P6 and P11 for readers whose leaves are of any age, as
-// spec/snapshot_collect.pml shows. Nothing is dropped while another host has a reader lease.
+// To *hide* is to checkpoint, raise reuse_count, and outwait this host's older requests. Nobody
+// goes by an older map after that. It fails while another host has a reader lease.
+//
+// A batch is: hide, fill, hide if a fill downwards has widened a mask, shed the sources of those
+// fills, hide, drop the garbage. That order keeps P6 and P11 for readers whose leaves are of any
+// age, as spec/snapshot_collect.pml and spec/snapshot_merge.pml show.
 #pragma once
 
 #include "image/freeing.h"

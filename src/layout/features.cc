@@ -15,6 +15,8 @@ std::string name_of(Feature feature) {
   switch (feature) {
     case Feature::dated_sizes:
       return "dated_sizes";
+    case Feature::merging_down:
+      return "merging_down";
     case Feature::lone_pages:
       return "lone_pages";
     default:
@@ -27,7 +29,8 @@ std::string name_of(Feature feature) {
 void play_a_newer_version() { plays_newer = true; }
 
 Features Features::released() {
-  return of_the_format() | of(Feature::dated_sizes) | of(Feature::lone_pages);
+  return of_the_format() | of(Feature::dated_sizes) | of(Feature::merging_down) |
+         of(Feature::lone_pages);
 }
 
 Features Features::of_this_program() {

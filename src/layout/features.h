@@ -15,9 +15,10 @@ namespace atsfs {
 // The value is the bit on the disk. The bits up to 20 were features once. They are part of the
 // format now, and on in every volume that can be mounted: see volume/conversion.h.
 enum class Feature : uint8_t {
-  dated_sizes = 21,  // a root page commits a receive, and knows its reservation and its past
-  lone_pages = 25,   // a journal goes on past a page of which one copy cannot be written
-  for_tests = 31,    // adds nothing, and only a build with test hooks can know it
+  dated_sizes = 21,   // a root page commits a receive, and knows its reservation and its past
+  merging_down = 22,  // the journal has the change `shed`
+  lone_pages = 25,    // a journal goes on past a page of which one copy cannot be written
+  for_tests = 31,     // adds nothing, and only a build with test hooks can know it
 };
 
 struct Features {

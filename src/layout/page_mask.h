@@ -35,6 +35,11 @@ struct PageMask {
 
   bool operator==(const PageMask&) const = default;
   bool is_empty() const { return *this == PageMask{}; }
+  uint32_t count() const {
+    uint32_t pages = 0;
+    for (const uint64_t word : words) pages += std::popcount(word);
+    return pages;
+  }
   bool has(uint32_t page) const { return words[page / 64] >> page % 64 & 1; }
   bool has(PageRun run) const { return (of(run) - *this).is_empty(); }
 

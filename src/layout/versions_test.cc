@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "base/hooks.h"
+#include "layout/collection.h"
 
 namespace atsfs {
 namespace {
@@ -185,9 +186,32 @@ bool try_collecting(const State& state, const Visit& visit) {
   return has_work;
 }
 
+// The second page stands for all but the first, so that a version with only the first is the
+// smaller.
+void try_merging_down(const State& state, const Visit& visit) {
+  Versions versions = versions_in(state.planes);
+  for (Version& version : versions) {
+    if (version.mask.has(1)) version.mask = version.mask | PageMask::of({1, pages_per_block});
+  }
+  const std::optional<Fill> fill = cheapest_fill(versions, state.viewers(), true, true);
+  if (!fill || !fill->is_downwards()) return;
+  const WideEntry older = state.planes[fill->target.plane.value];
+  State next = state;
+  if (older.mask.has(0)) {
+    put(next, fill->target.plane, with_pages(older, fill->pages, {strangers_data}, true));
+    visit("ruin a hidden page", next);
+  }
+  put(next, fill->target.plane,
+      with_pages(older, fill->pages, pages_in(fill->source.entry.block()), true));
+  visit("fill downwards", next);
+  put(next, fill->source.plane, {fill->source.entry, fill->source.epoch, {}});
+  visit("shed", next);
+}
+
 void try_everything(const State& state, const Visit& visit) {
   try_writes(state, visit);
   try_changes_of_the_table(state, visit);
+  try_merging_down(state, visit);
   const bool is_collected = !try_collecting(state, visit);
   State pruned = state;
   drop_dead_branches(pruned.table);

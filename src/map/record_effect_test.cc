@@ -15,6 +15,12 @@ struct History {
   std::vector<WideEntry> entries{1};  // before each record, and after the last
   Epoch epoch{1};
 
+  // A snapshot has ended such an epoch, so it is never opened again.
+  bool has_shed(Epoch wanted) const {
+    return std::ranges::any_of(records, [&](const JournalRecord& record) {
+      return record.change == Change::shed && record.epoch() == wanted;
+    });
+  }
   WideEntry lay(size_t first, size_t end, size_t leaf) const {
     WideEntry entry = entries[leaf];
     for (; first < end; ++first) entry = RecordEffect::of(records[first]).over(entry);
@@ -35,6 +41,7 @@ void for_each_next(const History& history, auto visit) {
   const PageRun none, first_page{0, 1}, second_page{1, 2};
   if (now.is_empty()) {
     for (const Epoch epoch : {history.epoch, history.epoch + 1}) {
+      if (history.has_shed(epoch)) continue;
       for (const auto& [fresh, pages] :
            {std::pair(Block{7}, none), {{8}, PageRun::whole()}, {{}, first_page}}) {
         step(Change::open, fresh, JournalRecord::count_of(pages),
@@ -51,6 +58,7 @@ void for_each_next(const History& history, auto visit) {
            {now.entry, now.epoch, now.mask | PageMask::of(pages)});
     }
     step(Change::drop, block, 0, {});
+    if (!now.mask.is_empty()) step(Change::shed, block, 0, {now.entry, now.epoch, {}});
     if (now.entry.is_live()) {
       step(Change::discard, block, 1, {MapEntry::discarded(block), now.epoch, PageMask::whole()});
     } else {

@@ -35,10 +35,10 @@ struct Render {
   static Json of(TakeoverReason reason) { return name_of(reason); }
   static Json of(FileKind kind) { return pick({"regular", "directory"}, kind); }
   static Json of(Change change) {
-    return pick(
-        {"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize", "touch",
-         "add_index_block", "free_index_block", "open", "own", "drop", "promise", "withdraw"},
-        change);
+    return pick({"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize",
+                 "touch", "add_index_block", "free_index_block", "open", "own", "drop", "promise",
+                 "withdraw", "shed"},
+                change);
   }
   static Json of(SnapshotState state) {
     return pick({"plain", "clonable", "closing", "pending"}, state);

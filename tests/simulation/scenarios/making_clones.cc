@@ -84,9 +84,12 @@ SCENARIO(a_snapshot_on_a_full_volume_keeps_nobody_from_hearing_that_it_is_full) 
 // Deleting "base" makes the collector fill what "later" sees. A clone keeps the leaves that it has
 // read, so the fill must be in the checkpoint before the first clone, or never happen.
 SCENARIO(a_first_clone_meets_a_fill) {
-  for (const bool fill_begins_first : {true, false}) {
+  // The larger change is filled upwards, and the smaller downwards.
+  for (const auto& [fill_begins_first, pages] :
+       {std::pair(true, 200), {false, 200}, {true, 1}, {false, 1}}) {
     CloneStage stage(small_cluster(seed, 2));
     stage.must(stage.image.write(0, page_bytes));
+    if (pages > 1) stage.must(stage.image.write(8 * page_bytes, pages * page_bytes));
     stage.must(stage.take("later"));
     if (fill_begins_first) stage.tripwire.arm(is_data_write, 0, hold_for(stage, 200ms));
     stage.begin(stage.remove("base"));
