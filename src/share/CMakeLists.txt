@@ -1,0 +1,1 @@
+atsfs_library(atsfs_share LINK atsfs_layout)

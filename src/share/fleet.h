@@ -1,0 +1,38 @@
+// The sum of the other hosts' demands.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "layout/demand.h"
+
+namespace atsfs {
+
+struct Fleet {
+  void add(const Demand& peer) {
+    ++hosts;
+    has_guests |= peer.has_guests;
+    top_rate = std::max(top_rate, double(peer.top_rate));
+    if (peer.level.bits > 0 && peer.weight.bits > 0) {
+      weight += peer.weight.value();
+      window += peer.level.value() * peer.weight.value();
+      ++holding_hosts;
+    }
+    chore_window += peer.chore_window.value();
+    chore_hosts += peer.chore_window.bits > 0;
+    for (const BusyTenant& tenant : peer.tenants) busy_images[tenant.directory] += tenant.images;
+  }
+
+  uint32_t hosts = 0, holding_hosts = 0, chore_hosts = 0;
+  bool has_guests = false;
+  double top_rate = 0;
+  double weight = 0, window = 0;  // of all held images
+  double chore_window = 0;
+  std::map<uint16_t, uint32_t> busy_images;  // by tenant
+
+  // Without Feature::advice, peers say only whether they have blocks to free.
+  bool is_mute = false;
+  bool is_hungry = false;  // some host, perhaps this one, can find no space
+};
+
+}  // namespace atsfs

@@ -1,0 +1,160 @@
+#include "share/guest_rule.h"
+
+#include <ranges>
+
+#include "base/assert.h"
+#include "share/cost.h"
+
+namespace atsfs {
+namespace {
+
+constexpr double least_busy_rate = 16;
+constexpr double part_of_the_top_rate = 0.6;
+constexpr double least_level = 1.0 / 1024;
+// An image that has used less of its window for so long is let go.
+constexpr double needed_use = 0.4;
+constexpr Duration unneeded_for = 2s;
+// Cuts to this part of a window should bring the delay to that part. If not, they stop, and are
+// undone after the time that other hosts need to catch their own floods.
+constexpr double deepest_vain_cut = 0.5, gain_of_a_cut = 0.8;
+constexpr Duration patience_with_a_cut = 1500ms;
+constexpr double steepest_step = 2;
+
+}  // namespace
+
+void GuestRule::look(Look look, std::span<const ImageUse> images, const Fleet& fleet,
+                     Gauge& gauge) {
+  ATSFS_ASSERT(look.elapsed > 0s);
+  measure(look, images, gauge.guests_target());
+  for (Flow& flow : flows_ | std::views::values) {
+    flow.is_held &= fleet.has_guests && !fleet.is_mute && look.now < flow.needed_at + unneeded_for;
+  }
+  weigh(images, fleet);
+  if (look.now < draining_until_) {
+    gauge.forget_delay();
+  } else if (is_holding() && look.has_probed) {
+    propose(look.now, fleet, gauge);
+  }
+  admit(look, fleet, gauge);
+  apply(look, images, fleet, gauge.guests_target());
+}
+
+void GuestRule::measure(Look look, std::span<const ImageUse> images, double target) {
+  const double seconds = in_seconds(look.elapsed);
+  std::map<uint64_t, Flow> earlier = std::exchange(flows_, {});
+  double host_rate = 0;
+  for (const ImageUse& image : images) {
+    const double rate = cost_of(image.bytes, image.requests) / seconds;
+    host_rate += rate;
+    Flow& flow = flows_[image.image] = earlier[image.image];
+    flow.rate = smoothed(flow.rate, rate);
+    // Whatever fills the array's queue waits in it. A read of holes does neither.
+    const bool is_slowed = in_seconds(image.time) > target * double(image.requests);
+    flow.is_busy = flow.is_held || (is_slowed && flow.rate >= least_busy_rate);
+    if (!flow.is_held) continue;
+    flow.use = smoothed(flow.use, image.hold->take_use() / seconds / (level_ * flow.weight));
+    if (flow.use >= needed_use) flow.needed_at = look.now;
+  }
+  host_rate_ = smoothed(host_rate_, host_rate);
+}
+
+void GuestRule::weigh(std::span<const ImageUse> images, const Fleet& fleet) {
+  busy_images_.clear();
+  for (const ImageUse& image : images) {
+    if (image.tenant.weight > 0 && flows_.at(image.image).is_busy)
+      ++busy_images_[image.tenant.directory];
+  }
+  weight_ = top_rate_ = 0;
+  for (const ImageUse& image : images) {
+    Flow& flow = flows_.at(image.image);
+    if (!flow.is_busy) continue;
+    flow.weight = 1;
+    if (const Tenant tenant = image.tenant; tenant.weight > 0) {
+      const auto elsewhere = fleet.busy_images.find(tenant.directory);
+      flow.weight =
+          double(tenant.weight) / (busy_images_.at(tenant.directory) +
+                                   (elsewhere == fleet.busy_images.end() ? 0 : elsewhere->second));
+    }
+    if (flow.is_held) weight_ += flow.weight;
+    if (flow.is_held || host_rate_ >= least_host_rate)
+      top_rate_ = std::max(top_rate_, flow.rate / flow.weight);
+  }
+}
+
+double GuestRule::level_with(const Fleet& fleet) const {
+  const double weight = fleet.weight + weight_;
+  return weight > 0 ? std::max((fleet.window + proposal_ * weight_) / weight, least_level) : 0;
+}
+
+void GuestRule::propose(Instant now, const Fleet& fleet, Gauge& gauge) {
+  const double weight = fleet.weight + weight_, window = level_ * weight;
+  const double delay = gauge.delay(), target = gauge.guests_target();
+  recent_level_ = smoothed_ratio(recent_level_, level_);
+  proposal_ = recent_level_ * std::clamp(target / delay, 1 / steepest_step, steepest_step);
+
+  const bool is_cut_deep = window < deepest_vain_cut * anchor_.window;
+  if (window > anchor_.window || delay < gain_of_a_cut * anchor_.delay ||
+      (is_cut_deep && delay <= target)) {
+    anchor_ = {window, delay};
+  } else if (is_cut_deep) {
+    if (!anchor_.stuck_since) anchor_.stuck_since = now;
+    proposal_ = level_;
+    if (now - *anchor_.stuck_since < patience_with_a_cut) return;
+    gauge.accept_delay();
+    proposal_ = recent_level_ = anchor_.window / weight;
+    anchor_ = {window, delay};
+  }
+}
+
+// What a full array answers within the target is all that it needs to have in flight.
+void GuestRule::admit(Look look, const Fleet& fleet, Gauge& gauge) {
+  const double target = gauge.guests_target(), level = level_with(fleet);
+  const double bar =
+      level > 0 ? level / target : part_of_the_top_rate * std::max(top_rate_, fleet.top_rate);
+  const bool may_hold = fleet.has_guests && !fleet.is_mute && host_rate_ >= least_host_rate;
+  const bool holds = gauge.is_congested() && (look.has_heard || is_holding());
+  double rate = 0, weight = 0;
+  suspects_ = false;
+  for (Flow& flow : flows_ | std::views::values) {
+    if (!may_hold || flow.is_held || !flow.is_busy || flow.rate < bar * flow.weight) continue;
+    suspects_ = true;
+    if (!holds) continue;
+    flow.is_held = true, flow.use = 1, flow.needed_at = look.now;
+    rate += flow.rate, weight += flow.weight;
+  }
+  if (weight == 0) return;
+
+  const double known = fleet.weight + weight_;
+  const double diluted = (level * known + rate * target) / (known + weight);
+  proposal_ = recent_level_ = level > 0 ? std::min(level, diluted) : diluted;
+  anchor_ = {level * known + rate * gauge.last_probe(), gauge.last_probe()};
+  weight_ += weight;
+  draining_until_ = look.now + look_interval * 3 / 2;
+}
+
+void GuestRule::apply(Look look, std::span<const ImageUse> images, const Fleet& fleet,
+                      double target) {
+  level_ = level_with(fleet);
+  if (is_holding()) look.line.set(look.now, level_ * weight_, least_host_rate, from_seconds(target));
+  for (const ImageUse& image : images) {
+    const Flow& flow = flows_.at(image.image);
+    if (flow.is_held) {
+      image.hold->set(flow.weight / weight_);
+    } else if (image.hold->is_on()) {
+      image.hold->release();
+    }
+  }
+}
+
+void GuestRule::describe(Demand& demand) const {
+  demand.top_rate = uint32_t(std::min(top_rate_, double(UINT32_MAX)));
+  demand.level = Fixed::of(is_holding() ? proposal_ : 0);
+  demand.weight = Fixed::of(weight_);
+  demand.tenants.clear();
+  for (const auto& [directory, images] : busy_images_)
+    demand.tenants.push_back({directory, uint16_t(std::min<uint32_t>(images, UINT16_MAX))});
+  std::ranges::sort(demand.tenants, std::greater(), &BusyTenant::images);
+  demand.tenants.resize(std::min(demand.tenants.size(), max_tenants_in_a_demand));
+}
+
+}  // namespace atsfs

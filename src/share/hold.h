@@ -1,0 +1,63 @@
+// Keeps a host's held images within their windows, by saying when the next request may start. Any
+// thread may call.
+//
+// They all stand in one line, which moves by the host's window in the time that an answer takes. So
+// requests are evenly spaced, and a window may be smaller than one of them. Slower answers slow the
+// line at once, also for those already in it, without any word between the hosts.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/runtime.h"
+
+namespace atsfs {
+
+// In a HostLine, as the cost of all that goes before.
+using Place = double;
+
+class HostLine {
+ public:
+  // It moves at `least_rate` however slow the answers are. `target` is the delay that is aimed for.
+  void set(Instant now, double window, double least_rate, Duration target);
+
+ private:
+  friend class Hold;
+  double speed() const;
+  void advance(Instant now);
+
+  std::mutex mutex_;  // also for its Holds
+  double window_ = 0, least_rate_ = 0, target_ = 0, latency_ = 0;
+  Place front_ = 0, end_ = 0;
+  Instant advanced_at_, answered_at_;
+};
+
+class Hold {
+ public:
+  // The line is the same for as long as the process, since other threads use it without asking.
+  explicit Hold(std::shared_ptr<HostLine> line) : line_(std::move(line)) {}
+
+  bool is_on() const { return is_on_.load(std::memory_order_relaxed); }
+  void set(double part_of_the_line);
+  void release();
+
+  // Returns the place of the request after this one.
+  Place charge(Instant now, uint64_t bytes);
+  Place last_place() const;
+  // Until it is worth asking again. Zero once that place has come, or the image is released.
+  Duration next_wait(Place place, Instant now) const;
+  void note_answer(Instant now, Duration took);
+  // Cost times seconds in flight, since the last call.
+  double take_use();
+
+ private:
+  double load() const;
+
+  const std::shared_ptr<HostLine> line_;
+  std::atomic<bool> is_on_ = false;
+  double part_ = 1, latency_ = 0, use_ = 0;
+  Place earliest_ = 0, last_place_ = 0;
+};
+
+}  // namespace atsfs
