@@ -41,7 +41,9 @@ void ChoreRule::look(Look look, const Fleet& fleet, const Gauge& gauge) {
   const bool presses = look.has_waited || look.use >= least_window;
   looks_since_pressing_ = presses ? 0 : std::min(looks_since_pressing_ + 1, looks_of_memory);
 
-  const double most = std::max(most_window_for_its_use * recent_use_, least(fleet));
+  const double most = look.has_waited && !is_alone(fleet)
+                          ? unbounded
+                          : std::max(most_window_for_its_use * recent_use_, least(fleet));
   recent_window_ = smoothed_ratio(recent_window_, std::min(window(fleet), most));
   if (!look.has_probed || gauge.delay() == 0) return;
   const double target = has_guests_ ? gauge.chores_target() : gauge.guests_target();

@@ -16,13 +16,13 @@ double seconds_of(Duration took) { return in_seconds(std::max<Duration>(took, 1u
 
 void Gauge::note_time(double seconds) {
   recent_ = smoothed_ratio(recent_, seconds);
-  least_ = least_ > 0 ? std::min(least_, seconds) : seconds;
+  least_ = least_ > 0 ? std::min(least_, recent_) : recent_;
   if (recent_ < accepted_ / 2) usual_ = accepted_ = 0;  // its cause has gone
   usual_ = std::max(least_, std::min(usual_, recent_));
 }
 
 void Gauge::note_heartbeat(Duration took, bool is_calm) {
-  if (is_calm) least_ *= rise_in_a_calm_beat;
+  if (is_calm && usual_ <= least_) least_ *= rise_in_a_calm_beat;
   usual_ *= fade_in_a_beat;
   note_time(seconds_of(took));
   if (!std::exchange(has_probed_since_beat_, false)) forget_delay();

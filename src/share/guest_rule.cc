@@ -12,7 +12,8 @@ constexpr double least_busy_rate = 16;
 constexpr double part_of_the_top_rate = 0.6;
 constexpr double least_level = 1.0 / 1024;
 // An image that has used less of its window for so long is let go.
-constexpr double needed_use = 0.4;
+constexpr double needed_use = 0.7;
+constexpr double needed_host_rate = 0.95 * GuestRule::least_host_rate;
 constexpr Duration unneeded_for = 2s;
 // Cuts to this part of a window should bring the delay to that part. If not, they stop, and are
 // undone after the time that other hosts need to catch their own floods.
@@ -25,7 +26,9 @@ constexpr double steepest_step = 2;
 void GuestRule::look(Look look, std::span<const ImageUse> images, const Fleet& fleet,
                      Gauge& gauge) {
   ATSFS_ASSERT(look.elapsed > 0s);
-  measure(look, images, gauge.guests_target());
+  // While images are held the queue is short, and another could hide below the target.
+  const bool has_a_level = level_with(fleet) > 0;
+  measure(look, images, has_a_level ? gauge.chores_target() : gauge.guests_target());
   for (Flow& flow : flows_ | std::views::values) {
     flow.is_held &= fleet.has_guests && !fleet.is_mute && look.now < flow.needed_at + unneeded_for;
   }
@@ -39,7 +42,7 @@ void GuestRule::look(Look look, std::span<const ImageUse> images, const Fleet& f
   apply(look, images, fleet, gauge.guests_target());
 }
 
-void GuestRule::measure(Look look, std::span<const ImageUse> images, double target) {
+void GuestRule::measure(Look look, std::span<const ImageUse> images, double slow_answer) {
   const double seconds = in_seconds(look.elapsed);
   std::map<uint64_t, Flow> earlier = std::exchange(flows_, {});
   double host_rate = 0;
@@ -49,11 +52,11 @@ void GuestRule::measure(Look look, std::span<const ImageUse> images, double targ
     Flow& flow = flows_[image.image] = earlier[image.image];
     flow.rate = smoothed(flow.rate, rate);
     // Whatever fills the array's queue waits in it. A read of holes does neither.
-    const bool is_slowed = in_seconds(image.time) > target * double(image.requests);
+    const bool is_slowed = in_seconds(image.time) > slow_answer * double(image.requests);
     flow.is_busy = flow.is_held || (is_slowed && flow.rate >= least_busy_rate);
     if (!flow.is_held) continue;
     flow.use = smoothed(flow.use, image.hold->take_use() / seconds / (level_ * flow.weight));
-    if (flow.use >= needed_use) flow.needed_at = look.now;
+    if (flow.use >= needed_use && host_rate_ >= needed_host_rate) flow.needed_at = look.now;
   }
   host_rate_ = smoothed(host_rate_, host_rate);
 }
@@ -112,7 +115,7 @@ void GuestRule::admit(Look look, const Fleet& fleet, Gauge& gauge) {
   const double bar =
       level > 0 ? level / target : part_of_the_top_rate * std::max(top_rate_, fleet.top_rate);
   const bool may_hold = fleet.has_guests && !fleet.is_mute && host_rate_ >= least_host_rate;
-  const bool holds = gauge.is_congested() && (look.has_heard || is_holding());
+  const bool holds = level > 0 || (gauge.is_congested() && look.has_heard);
   double rate = 0, weight = 0;
   suspects_ = false;
   for (Flow& flow : flows_ | std::views::values) {
@@ -127,7 +130,8 @@ void GuestRule::admit(Look look, const Fleet& fleet, Gauge& gauge) {
   const double known = fleet.weight + weight_;
   const double diluted = (level * known + rate * target) / (known + weight);
   proposal_ = recent_level_ = level > 0 ? std::min(level, diluted) : diluted;
-  anchor_ = {level * known + rate * gauge.last_probe(), gauge.last_probe()};
+  const double delay = gauge.is_congested() ? gauge.last_probe() : target;
+  anchor_ = {level * known + rate * delay, delay};
   weight_ += weight;
   draining_until_ = look.now + look_interval * 3 / 2;
 }

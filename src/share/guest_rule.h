@@ -5,7 +5,7 @@
 // to the level, so a proposal is right however late it is read.
 //
 // Invariants:
-// - No image is held unless another host has guests, and this one sees a queue.
+// - No image is held unless another host has guests, and some host has seen a queue.
 // - Only images that use more than the level come to be held. Before there is one, only the busiest.
 // - The held images of a host get `least_host_rate` together, whatever happens.
 // - A cut that does not shorten the queue is undone.
@@ -65,7 +65,7 @@ class GuestRule {
     std::optional<Instant> stuck_since;
   };
 
-  void measure(Look look, std::span<const ImageUse> images, double target);
+  void measure(Look look, std::span<const ImageUse> images, double slow_answer);
   void weigh(std::span<const ImageUse> images, const Fleet& fleet);
   void admit(Look look, const Fleet& fleet, Gauge& gauge);
   void propose(Instant now, const Fleet& fleet, Gauge& gauge);

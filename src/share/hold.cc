@@ -38,7 +38,7 @@ void HostLine::advance(Instant now) {
 void Hold::set(double part_of_the_line) {
   std::scoped_lock lock(line_->mutex_);
   ATSFS_ASSERT(part_of_the_line > 0 && line_->window_ > 0);
-  if (!is_on_.exchange(true)) latency_ = line_->latency_, earliest_ = line_->front_;
+  if (!is_on_.exchange(true)) latency_ = line_->latency_;
   part_ = part_of_the_line;
 }
 
@@ -60,8 +60,9 @@ Place Hold::charge(Instant now, uint64_t bytes) {
   use_ += cost * line.latency_;
   const double longest = longest_turn_seconds * speed;
   line.end_ = std::max(line.end_, line.front_ - burst_of_a_host * speed) + std::min(cost, longest);
-  earliest_ = std::max(earliest_, line.front_ - burst_of_an_image * speed) +
-              std::min(cost / (part_ * slack_of_a_part), longest);
+  // With a turn to spare, or images that began together would stay together.
+  const double turn = std::min(cost / (part_ * slack_of_a_part), longest);
+  earliest_ = std::max(earliest_, line.front_ - turn - burst_of_an_image * speed) + turn;
   return last_place_ = std::max(earliest_, line.end_);
 }
 

@@ -57,7 +57,7 @@ class Hold {
   const std::shared_ptr<HostLine> line_;
   std::atomic<bool> is_on_ = false;
   double part_ = 1, latency_ = 0, use_ = 0;
-  Place earliest_ = 0, last_place_ = 0;
+  Place earliest_ = -1e18, last_place_ = 0;
 };
 
 }  // namespace atsfs
