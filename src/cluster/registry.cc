@@ -157,8 +157,10 @@ Task<Status> Registry::learn_from(const Claim<SlotRecord>& slot) {
 Task<Status> Registry::read_slots(uint32_t first, uint32_t count) {
   ATSFS_ASSERT(count > 0 && first + count <= peers_.size());
   const Geometry& geometry = session_.geometry();
+  const Instant sent = session_.runtime().now();
   CO_ASSIGN(Bytes table,
             co_await session_.read_table(geometry.slot_table + first, count, Lane::control));
+  last_read_took_ = session_.runtime().now() - sent;
   for (uint32_t index = 0; index < count; ++index) {
     Peer& peer = peers_[first + index];
     auto slot = decode<SlotRecord>(sector_at(table, index), geometry, geometry.slot(peer.slot));

@@ -51,6 +51,7 @@ class Registry {
   void on_need(std::function<void()> call);  // once
 
   Task<Status> refresh();
+  Duration last_read_took() const { return last_read_took_; }
   Task<Status> refresh_all() { return read_slots(0, peers_.size()); }  // also the unused end
   // Reads its slot again, unless it is known to have ended. A damaged slot could hide its end, so
   // this waits while that is being mended.
@@ -75,6 +76,7 @@ class Registry {
   std::vector<Peer> peers_;
   std::function<void()> on_need_;
   uint64_t refreshes_ = 0, resets_noticed_ = 0;
+  Duration last_read_took_{};
   Instant reset_felt_until_ = Instant::min();
 };
 

@@ -17,6 +17,7 @@
 #include "daemon/control_server.h"
 #include "daemon/rejoiner.h"
 #include "guest/host.h"
+#include "guest/image_shares.h"
 #include "machine/mount_table.h"
 
 namespace atsfs {
@@ -86,6 +87,7 @@ class Daemon final : public Host {
   EventLoop& loop_;
   DaemonOptions options_;
   WorkerPool workers_;
+  ImageShares shares_{*this, loop_};
   Activity activity_;
   CapWatch cap_watch_{*this, loop_};
   Rejoiner rejoiner_;

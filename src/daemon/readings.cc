@@ -24,6 +24,8 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity)
   for (ThreadId worker{1}; worker.value <= rejoiner.device().workers(); ++worker) {
     worker_sessions += volume->can_use(worker);
   }
+  const auto held_images = std::ranges::count_if(
+      activity.meters(), [](const auto& each) { return each.second.lock()->limiter.brake.is_on(); });
   return {
       total("first_writes", counters.first_writes, "Writes into a block that was not mapped"),
       total("pool_waits", counters.pool_waits, "First writes that waited for a zeroed block"),
@@ -60,6 +62,7 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity)
       level("journal_bytes", counters.journal_bytes, "Size of this host's journal"),
       level("map_cache_bytes", counters.map_cache_bytes, "Memory that holds block maps"),
       level("open_images", counters.open_images, "Files that are open on this host"),
+      level("held_images", held_images, "Images that are held to their share of a busy array"),
       level("volume_bytes", space.total_bytes, "Size of the volume"),
       level("volume_used_bytes", space.is_use_known ? double(space.used_bytes) : NAN,
             "Space in use on the whole volume"),

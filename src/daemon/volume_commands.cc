@@ -22,6 +22,7 @@ Task<Result<Json>> activity(Daemon* daemon, Json) {
         {"inode", file.inode_number()},
         {"caps", encode_caps(meter.lock()->limiter.caps())},
         {"nanoseconds_at_limit", meter.lock()->limiter.time_in_debt(daemon->loop().now()).count()},
+        {"nanoseconds_held", meter.lock()->limiter.time_held.count()},
         {"waited_seconds", meter.lock()->long_wait(daemon->loop().now()) / 1s}};
     for (size_t operation = 0; operation < operation_names.size(); ++operation) {
       const Tally tally = meter.lock()->tallies()[operation];
@@ -113,6 +114,7 @@ void add_volume_commands(Daemon& daemon) {
   add_snapshot_commands(daemon);
   add_backup_commands(daemon);
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
+  daemon.add_command("weight", std::bind_front(&CapWatch::weight, &daemon.cap_watch()));
   daemon.add_command("quota", std::bind_front(&CapWatch::quota, &daemon.cap_watch()));
   daemon.add_command("protect", std::bind_front(protect, &daemon));
   daemon.add_command("forget", std::bind_front(forget, &daemon));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/task_group.h"
+#include "share/scheduler.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -12,21 +13,31 @@ constexpr Duration longest_call = 2s;
 // The answer counts in 32 bits, and not every kernel keeps its requests within that.
 constexpr uint64_t most_bytes_per_call = 2 * GiB;
 
+void record_a_chore(Opening& opening, Operation operation, uint64_t bytes, Duration took,
+                    bool succeeded) {
+  Activity::Meter& meter = opening.file.queue.meter();
+  meter.record(operation, bytes, took, succeeded);
+  meter.limiter.leave_out({1, succeeded ? bytes : 0, took});
+}
+
 Task<Status> copy_piece(Connection& connection, RangeCopy copy, uint64_t skip, uint64_t length) {
   co_await connection.wait_for_cap(copy.from, Operation::read, length);
   co_await connection.wait_for_cap(copy.to, Operation::write, length);
   BufferPool::Buffer buffer(connection.filesystem.copy_buffers, copy.party, length);
   Runtime& runtime = connection.filesystem.host.loop();
+  // The step pays for the write too, but ends before it, since that may wait for freeing.
+  const std::shared_ptr<Volume> volume = connection.filesystem.host.volume();
+  CO_ASSIGN(ChorePace::Step step, co_await volume->scheduler().chores().begin_step(2 * length));
   const Instant began = runtime.now();
   const Result<uint64_t> found = co_await copy.from.handle->read(copy.from_offset + skip, buffer);
+  step.reset();
   const Instant read_at = runtime.now();
-  copy.from.file.queue.meter().record(Operation::read, length, read_at - began, found.has_value());
+  record_a_chore(copy.from, Operation::read, length, read_at - began, found.has_value());
   CO_TRY(found);
   if (*found < length) co_return fail(Code::not_ready, "the source shrank during a copy");
   const iovec memory{buffer.data(), length};
   const Status written = co_await copy.to.handle->write(copy.to_offset + skip, {&memory, 1});
-  copy.to.file.queue.meter().record(Operation::write, length, runtime.now() - read_at,
-                                    written.has_value());
+  record_a_chore(copy.to, Operation::write, length, runtime.now() - read_at, written.has_value());
   co_return written;
 }
 

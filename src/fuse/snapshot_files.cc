@@ -6,6 +6,7 @@
 #include "fuse/data_request.h"
 #include "fuse/request.h"
 #include "image/snapshot_reader.h"
+#include "share/scheduler.h"
 #include "volume/snapshots.h"
 
 namespace atsfs::fuse {
@@ -44,6 +45,20 @@ Task<Result<Found>> find_snapshot(Volume& volume, FileId directory, std::string 
   const SnapshotRow* const row = (*view)->table().find(name.substr(at + 1));
   if (!row) co_return absent;
   co_return Found{SnapshotId::of(image.id, *row), attributes_of(**view, *row)};
+}
+
+Task<Result<uint64_t>> read_as_a_chore(SnapshotNodes::Reader& reader, uint64_t offset, iovec into) {
+  ChorePace& pace = reader.volume->scheduler().chores();
+  uint64_t done = 0;
+  for (bool has_ended = false; !has_ended && done < into.iov_len;) {
+    const iovec piece{static_cast<uint8_t*>(into.iov_base) + done,
+                      std::min(pace.piece_bytes(), into.iov_len - done)};
+    CO_ASSIGN(const ChorePace::Step step, co_await pace.begin_step(piece.iov_len));
+    CO_ASSIGN(const uint64_t length, co_await reader.snapshot.read(offset + done, {&piece, 1}));
+    done += length;
+    has_ended = length < piece.iov_len;
+  }
+  co_return done;
 }
 
 // One request. Each of its operations answers, or fails.
@@ -113,6 +128,7 @@ class SnapshotRequest {
     CO_ASSIGN(const Attributes found, co_await find_attributes());
     CO_TRY(request_.caller().check_access(found.ownership, found.kind, right_to_read));
     const Program program = co_await request_.identify_caller(O_RDONLY);
+    if (program == Program::qemu_img) nodes_.copiers.insert(request_.id);
     if (runs_a_guest(program)) {
       CO_TRY(co_await hold(request_.id));
       filesystem_.snapshot_holds.note_guest(request_.id, process_of(pid_t(request_.header.pid)));
@@ -144,6 +160,7 @@ class SnapshotRequest {
 
   Task<Status> release() {
     nodes_.drop_reader(request_.inode);
+    nodes_.copiers.erase(body<fuse_release_in>().fh);
     co_await filesystem_.snapshot_holds.drop(body<fuse_release_in>().fh);
     co_return co_await answer(0);
   }
@@ -154,7 +171,11 @@ class SnapshotRequest {
     const auto reader = nodes_.shared_reader(request_.inode, volume);
     BufferPool::Buffer memory(filesystem_.read_buffers, party_.key(), wanted.bytes);
     const iovec into = co_await memory.take();
-    CO_ASSIGN(const uint64_t length, co_await reader->snapshot.read(wanted.offset, {&into, 1}));
+    const uint64_t opening = body<fuse_read_in>().fh;
+    const bool is_a_guests = filesystem_.snapshot_holds.has(opening) && !nodes_.copiers.contains(opening);
+    CO_ASSIGN(const uint64_t length,
+              co_await (is_a_guests ? reader->snapshot.read(wanted.offset, {&into, 1})
+                                    : read_as_a_chore(*reader, wanted.offset, into)));
     if (wanted.fills_cache) filesystem_.page_expiry->announce(request_.inode, wanted.range());
     co_await wanted.answer(request_.connection, core_, &memory, length);
     co_return ok();

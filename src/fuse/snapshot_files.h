@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fuse/kept_requests.h"
 #include "image/snapshot_id.h"
@@ -38,6 +39,8 @@ class SnapshotNodes {
   std::shared_ptr<Reader> shared_reader(uint64_t id, std::shared_ptr<Volume> volume);
   void drop_reader(uint64_t id) { nodes_.at(id).reader.reset(); }
   void drop_readers();
+
+  std::set<uint64_t> copiers;  // qemu-img's openings, which lock a snapshot as a guest's do
 
  private:
   struct Node {

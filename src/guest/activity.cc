@@ -32,6 +32,7 @@ void LatencyHistogram::add(Duration took) {
 void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
                              ThreadId thread) {
   const auto index = size_t(operation);
+  if (operation <= Operation::write && limiter.brake.is_on()) limiter.brake.note_answer(took);
   {
     std::scoped_lock lock(mutex_);
     tallies_[index].add(bytes, took, succeeded);
@@ -44,6 +45,7 @@ void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took,
 }
 
 void Activity::Meter::add_delay(Operation operation, Duration delay) {
+  if (operation <= Operation::write) limiter.leave_out({.time = delay});
   std::scoped_lock lock(mutex_);
   tallies_[size_t(operation)].time += delay;
 }

@@ -4,11 +4,14 @@
 
 #include "guest/host.h"
 #include "layout/policy.h"
+#include "volume/slot_commons.h"
 
 namespace atsfs {
 namespace {
 
-constexpr Duration look_interval = 2s;
+constexpr Duration watch_interval = 500ms, idle_after = 2s, poll_interval = 2s;
+// For what nobody announces, such as a mended page.
+constexpr Duration oldest_reading = 120s;
 
 uint64_t count_requests(const Activity::Meter& meter) {
   uint64_t requests = 0;
@@ -34,6 +37,13 @@ Task<Status> store(Volume& volume, FileId file, const Json& request, Caps& caps)
                  "`getfattr -d`, and remove the largest");
 }
 
+// Zero removes it.
+Task<Status> store_number(Volume& volume, FileId directory, const char* xattr, uint64_t number) {
+  return volume.edit_xattr(directory, xattr, [number](const std::string&) {
+    return number != 0 ? std::optional(std::to_string(number)) : std::nullopt;
+  });
+}
+
 }  // namespace
 
 CapWatch::CapWatch(Host& host, Runtime& runtime)
@@ -48,7 +58,7 @@ CapWatch::CapWatch(Host& host, Runtime& runtime)
 Task<> CapWatch::run() {
   while (!stopping_) {
     co_await look_around();
-    if (!stopping_) co_await stop_requested_.wait_for(look_interval);
+    if (!stopping_) co_await stop_requested_.wait_for(watch_interval);
   }
   (void)co_await learners_.join();
   lately_capped_.clear();
@@ -60,57 +70,87 @@ void CapWatch::stop() {
   stop_requested_.notify_all();
 }
 
+void CapWatch::listen_for_changes() {
+  const std::shared_ptr<Volume> volume = host_.volume();
+  const std::optional<uint64_t> stamp = policy_stamp(volume->registry(), volume->features());
+  if (std::exchange(stamp_, stamp) == stamp) return;
+  stamped_at_ = host_.loop().now();
+  policies_.forget_all();
+}
+
+// A directory that was being read as the news came may be remembered as it was, for a while.
+bool CapWatch::needs_reading(FileId file, Instant now) const {
+  const auto found = readings_.find(file);
+  if (found == readings_.end()) return true;
+  const auto [began, is_whole] = found->second;
+  if (began < stamped_at_ && now >= began + poll_interval / 2) return true;
+  const bool is_settled = stamp_ && is_whole && !made_in_.contains(file) &&
+                          began >= stamped_at_ + DirectoryPolicies::freshness;
+  return now >= began + (is_settled ? oldest_reading : poll_interval);
+}
+
 Task<> CapWatch::look_around() {
-  std::map<FileId, uint64_t> seen = std::exchange(requests_seen_, {});
-  std::vector<FileId> in_use, idle;
+  listen_for_changes();
+  const Instant now = host_.loop().now();
+  std::vector<FileId> due;
   const std::set<FileId> waiters = quotas_.take_waiters();  // they may have been moved since
   for (const auto& [file, listed] : host_.activity().meters()) {
     const std::shared_ptr<Activity::Meter> meter = listed.lock();
-    const uint64_t requests = requests_seen_[file] = count_requests(*meter);
     const Limiter& limiter = meter->limiter;
-    const bool is_in_debt = limiter.next_wait(limiter.whole_debt(), host_.loop().now()) > 0s;
-    const bool is_idle =
-        seen.contains(file) && seen[file] == requests && !is_in_debt && !waiters.contains(file);
-    (is_idle ? idle : in_use).push_back(file);
+    const uint64_t requests = count_requests(*meter);
+    const auto [use, is_new] = uses_.try_emplace(file);
+    if (is_new || use->second.requests != requests || waiters.contains(file) ||
+        limiter.next_wait(limiter.whole_debt(), now) > 0s)
+      use->second = {requests, now};
+    if (now < use->second.seen_at + idle_after && needs_reading(file, now)) due.push_back(file);
   }
-  for (FileId file : idle) lately_capped_.erase(file);
+  std::erase_if(lately_capped_,
+                [&](const auto& each) { return now >= uses_.at(each.first).seen_at + idle_after; });
   auto is_open = [this](FileId file) { return host_.activity().meters().contains(file); };
+  auto is_closed = [&](const auto& each) { return !is_open(each.first); };
   quotas_.keep_only(is_open);
-  std::erase_if(made_in_, [&](const auto& each) { return !is_open(each.first); });
+  std::erase_if(made_in_, is_closed);
+  std::erase_if(uses_, is_closed);
+  std::erase_if(readings_, is_closed);
   policies_.forget_old();
-  for (FileId file : in_use) {
+  for (FileId file : due) {
     if (!stopping_) co_await learn(file);
   }
 }
 
-Task<> CapWatch::inherit(FileId file, std::optional<Caps>& caps) {
+Task<> CapWatch::inherit(FileId file, std::optional<Inherited>& found) {
   const std::shared_ptr<Volume> volume = host_.volume();
   const auto made = made_in_.find(file);
   const FileId made_in = made == made_in_.end() ? root_directory : made->second;
   const Result<Inherited> inherited = co_await policies_.of(*volume, file, made_in);
   if (!inherited) co_return quotas_.note_failure(file, inherited.error());
   quotas_.assign(file, *inherited);
-  caps = inherited->caps;
+  found = *inherited;
 }
 
 Task<> CapWatch::learn_quotas(FileId file) {
-  std::optional<Caps> caps;
-  co_await inherit(file, caps);
+  std::optional<Inherited> inherited;
+  co_await inherit(file, inherited);
 }
 
 Task<> CapWatch::learn(FileId file) {
   const std::shared_ptr<Activity::Meter> meter = host_.activity().meter(file);
-  const uint64_t changes = meter->limiter.changes();
+  Limiter& limiter = meter->limiter;
+  const uint64_t changes = limiter.changes();
   const std::shared_ptr<Volume> volume = host_.volume();
-  std::optional<Caps> inherited;
+  const Instant began = host_.loop().now();
+  std::optional<Inherited> inherited;
   TaskGroup inheriting(host_.loop());
   inheriting.spawn(inherit(file, inherited));
   const Result<Caps> own = co_await read_caps(*volume, file);
   (void)co_await inheriting.join();
   // Else a command or a later reading has overtaken this one.
-  if (own && meter->limiter.changes() == changes && (inherited || *own))
-    meter->limiter.set(with_inherited(*own, inherited.value_or(meter->limiter.caps())));
-  if (meter->limiter.is_capped() && !stopping_) lately_capped_[file] = meter;
+  const bool is_latest = limiter.changes() == changes;
+  if (own && is_latest && (inherited || *own))
+    limiter.set(with_inherited(*own, inherited ? inherited->caps : limiter.caps()));
+  if (inherited) limiter.tenant = inherited->tenant;
+  readings_[file] = {began, own && is_latest && inherited && inherited->is_whole};
+  if (limiter.caps() && !stopping_) lately_capped_[file] = meter;
 }
 
 void CapWatch::begin_learning(FileId file) {
@@ -134,9 +174,9 @@ Task<> CapWatch::finish_learning(FileId file) {
 Task<> CapWatch::learn_of_new(FileId file, FileId directory, bool has_a_name) {
   const std::shared_ptr<Activity::Meter> meter = host_.activity().meter(file);
   if (!has_a_name) made_in_[file] = directory;
-  std::optional<Caps> inherited;
+  std::optional<Inherited> inherited;
   co_await inherit(file, inherited);
-  if (inherited && *inherited) meter->limiter.set(*inherited);
+  if (inherited && inherited->caps) meter->limiter.set(inherited->caps);
 }
 
 Task<Status> CapWatch::check_room_in(FileId directory, uint64_t blocks) {
@@ -180,15 +220,28 @@ Task<Result<Json>> CapWatch::limit(Json request) {
   co_return Json{{"iops", caps.requests}, {"bandwidth", caps.bytes}};
 }
 
+Task<Result<Json>> CapWatch::weight(Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  const FileId directory = FileId::from_inode_number(inode);
+  const std::shared_ptr<Volume> volume = host_.volume();
+  if (request.contains("weight")) {
+    CO_ASSIGN(const uint64_t wanted, field<uint64_t>(request, "weight"));
+    if (wanted > max_weight) co_return fail(Code::invalid, "a weight is at most {}", max_weight);
+    if (wanted != 0 && !volume->features().has(Feature::advice))
+      co_return fail(Code::unsupported, "weights need a newer format; run 'atsfs upgrade' first");
+    CO_TRY(co_await store_number(*volume, directory, weight_xattr, wanted));
+    co_await learn_of_a_directorys_change();
+  }
+  CO_ASSIGN(const uint32_t weight, co_await read_weight(*volume, directory));
+  co_return Json{{"weight", weight}};
+}
+
 Task<Result<Json>> CapWatch::quota(Json request) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
   const FileId directory = FileId::from_inode_number(inode);
   const std::shared_ptr<Volume> volume = host_.volume();
   if (const Result<uint64_t> wanted = field<uint64_t>(request, "bytes")) {
-    auto edit = [&](const std::string&) {
-      return *wanted != 0 ? std::optional(std::to_string(*wanted)) : std::nullopt;
-    };
-    CO_TRY(co_await volume->edit_xattr(directory, quota_xattr, edit));
+    CO_TRY(co_await store_number(*volume, directory, quota_xattr, *wanted));
     co_await learn_of_a_directorys_change();
   }
   CO_ASSIGN(const uint64_t bytes, co_await read_quota(*volume, directory));

@@ -1,5 +1,6 @@
 // Keeps each open image's Limiter and quotas in step with the LUN, where any host may change them.
-// It reads them when an image is opened, and then only while that has requests.
+// It reads them when an image is opened, and then only while that has requests and a slot has
+// told of a change. On a volume that lacks Feature::advice it reads them every two seconds.
 #pragma once
 
 #include "base/signal.h"
@@ -31,19 +32,34 @@ class CapWatch {
   Task<Result<Json>> limit(Json request);
   // Likewise for a directory's quota. It answers with that, and with what is used.
   Task<Result<Json>> quota(Json request);
+  // Likewise for a directory's weight.
+  Task<Result<Json>> weight(Json request);
 
  private:
   Task<> look_around();
   Task<> learn_quotas(FileId file);
   Task<> learn_and_tell(FileId file);
   Task<> learn_of_a_directorys_change();
-  Task<> inherit(FileId file, std::optional<Caps>& caps);
+  Task<> inherit(FileId file, std::optional<Inherited>& found);
+  void listen_for_changes();
+  bool needs_reading(FileId file, Instant now) const;
 
   Host& host_;
   DirectoryPolicies policies_;
   Quotas quotas_;
   std::map<FileId, FileId> made_in_;  // of open files that were made with no name
-  std::map<FileId, uint64_t> requests_seen_;
+  struct Use {
+    uint64_t requests = 0;
+    Instant seen_at;
+  };
+  std::map<FileId, Use> uses_;
+  struct Reading {
+    Instant began;
+    bool is_whole = false;
+  };
+  std::map<FileId, Reading> readings_;  // the last of each open file
+  std::optional<uint64_t> stamp_;       // see policy_stamp()
+  Instant stamped_at_;
   // These outlast a close, or each opening would bring a new burst and lose the debt.
   std::map<FileId, std::shared_ptr<Activity::Meter>> lately_capped_;
   std::map<FileId, std::shared_ptr<Signal>> being_learnt_;

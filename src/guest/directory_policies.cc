@@ -9,12 +9,18 @@
 namespace atsfs {
 namespace {
 
-constexpr Duration freshness = 2s;
 constexpr size_t max_depth = 2048;  // renames that overtake a walk can lead it in a circle
 
 Task<Result<std::string>> xattr_or_nothing(Volume& volume, FileId file, const char* name) {
   const Result<std::string> text = co_await volume.get_xattr(file, name);
   co_return failed_with(text, Code::no_attribute) ? std::string() : text;
+}
+
+Task<Result<uint64_t>> number_or_zero(Volume& volume, FileId file, const char* name) {
+  CO_ASSIGN(const std::string text, co_await xattr_or_nothing(volume, file, name));
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  co_return end == text.data() + text.size() ? number : 0;
 }
 
 template <typename T>
@@ -48,10 +54,12 @@ Task<Result<Caps>> read_caps(Volume& volume, FileId file) {
 }
 
 Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory) {
-  CO_ASSIGN(const std::string text, co_await xattr_or_nothing(volume, directory, quota_xattr));
-  uint64_t bytes = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), bytes);
-  co_return end == text.data() + text.size() ? bytes : 0;
+  return number_or_zero(volume, directory, quota_xattr);
+}
+
+Task<Result<uint32_t>> read_weight(Volume& volume, FileId directory) {
+  CO_ASSIGN(const uint64_t weight, co_await number_or_zero(volume, directory, weight_xattr));
+  co_return weight <= max_weight ? uint32_t(weight) : 0;
 }
 
 bool DirectoryPolicies::is_fresh(Instant read_at) const {
@@ -101,6 +109,7 @@ Task<Result<DirectoryPolicies::Directory>> DirectoryPolicies::read(Volume& volum
     reads.spawn(read_into(found.parent, found.is_whole, volume.parent(directory)));
   reads.spawn(read_into(found.caps, found.is_whole, read_caps(volume, directory)));
   reads.spawn(read_into(found.quota, found.is_whole, read_quota(volume, directory)));
+  reads.spawn(read_into(found.weight, found.is_whole, read_weight(volume, directory)));
   CO_TRY(co_await reads.join());
   const bool is_news = found.quota != 0 && (marks_ & mark_of_the_roots_quota) == 0;
   if (directory == root_directory && (is_news || !found.is_whole))
@@ -128,6 +137,7 @@ Task<Result<Inherited>> DirectoryPolicies::within(Volume& volume, FileId next) {
     if (!directory.is_whole && may_have_one)
       inherited.doubt = co_await unreadable_quota(volume, next);
     inherited.caps = with_inherited(inherited.caps, directory.caps);
+    if (inherited.tenant.weight == 0) inherited.tenant = {uint16_t(next.index.value), directory.weight};
     if (directory.quota != 0) inherited.quotas.push_back({next, directory.quota});
     if (next == root_directory) break;
     next = directory.parent;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "layout/caps.h"
+#include "share/guest_rule.h"
 #include "volume/volume.h"
 
 namespace atsfs {
@@ -16,6 +17,7 @@ struct Quota {
 
 struct Inherited {
   Caps caps;  // each from the nearest directory that has one
+  Tenant tenant;  // the nearest that has a weight
   std::vector<Quota> quotas;
   bool is_whole = true;        // or else a damaged directory may have more
   std::optional<Error> doubt;  // if that directory may be a tenant's: why nothing may grow
@@ -24,9 +26,12 @@ struct Inherited {
 // What a file or a directory has of its own. 0 is none.
 Task<Result<Caps>> read_caps(Volume& volume, FileId file);
 Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory);
+Task<Result<uint32_t>> read_weight(Volume& volume, FileId directory);
 
 class DirectoryPolicies {
  public:
+  static constexpr Duration freshness = 2s;
+
   explicit DirectoryPolicies(Runtime& runtime) : runtime_(runtime) {}
 
   // A file with no name counts as lying in `made_in`.
@@ -41,6 +46,7 @@ class DirectoryPolicies {
     FileId parent;
     Caps caps;
     uint64_t quota = 0;
+    uint32_t weight = 0;
     bool is_whole = true;
   };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace atsfs {
 namespace {
@@ -34,12 +35,12 @@ Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
   count_time_in_debt(now);
   requests_paid_at_ = std::max(requests_paid_at_, now - burst) + price(1, caps_.requests);
   bytes_paid_at_ = std::max(bytes_paid_at_, now - burst) + price(bytes, caps_.bytes);
-  return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
+  return {std::max(requests_paid_at_, bytes_paid_at_), changes_, brake.charge(now, bytes)};
 }
 
 Limiter::Debt Limiter::whole_debt() const {
   std::scoped_lock lock(mutex_);
-  return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
+  return {std::max(requests_paid_at_, bytes_paid_at_), changes_, brake.last_place()};
 }
 
 void Limiter::count_time_in_debt(Instant now) {
@@ -56,8 +57,22 @@ Duration Limiter::time_in_debt(Instant now) {
 }
 
 Duration Limiter::next_wait(Debt debt, Instant now) const {
-  if (debt.changes != changes_ || debt.paid_at <= now) return 0s;
-  return std::min(debt.paid_at - now, longest_wait);
+  const bool is_paid = debt.changes != changes_ || debt.paid_at <= now;
+  return std::min(is_paid ? brake.next_wait(debt.place, now) : debt.paid_at - now, longest_wait);
+}
+
+void Limiter::leave_out(Traffic traffic) {
+  accounted_.requests += traffic.requests;
+  accounted_.bytes += traffic.bytes;
+  accounted_.time += traffic.time;
+}
+
+// A failed request's bytes are not metered.
+Limiter::Traffic Limiter::take_guests_traffic(Traffic metered) {
+  const Traffic before = std::exchange(accounted_, metered);
+  return {metered.requests - std::min(before.requests, metered.requests),
+          metered.bytes - std::min(before.bytes, metered.bytes),
+          std::max(metered.time - before.time, 0ns)};
 }
 
 }  // namespace atsfs

@@ -4,6 +4,8 @@
 // A request is never too large to go: it leaves a debt, and its line takes no other until that is
 // paid. Debts are paid in the order of their making, so lines take turns.
 //
+// The scheduler's Brake is kept here too, so that a front end has one thing to wait for.
+//
 // Invariants:
 // - In any span of time, lines that wait out their debts get what the caps allow for that span and
 //   for `burst`, and one request more each.
@@ -15,6 +17,7 @@
 
 #include "base/runtime.h"
 #include "layout/caps.h"
+#include "share/guest_rule.h"
 
 namespace atsfs {
 
@@ -27,10 +30,11 @@ class Limiter {
   struct Debt {
     Instant paid_at;
     uint64_t changes = 0;
+    LinePlace place = 0;
   };
 
-  // The only call that an image with no caps needs.
-  bool is_capped() const { return is_capped_.load(std::memory_order_relaxed); }
+  // Or held. It is the only call that any other image needs.
+  bool is_capped() const { return is_capped_.load(std::memory_order_relaxed) || brake.is_on(); }
   Caps caps() const;
   void set(Caps caps);
   uint64_t changes() const { return changes_; }
@@ -42,6 +46,20 @@ class Limiter {
   // Zero once it is paid.
   Duration next_wait(Debt debt, Instant now) const;
 
+  // The rest is the core's, but for the Brake.
+  struct Traffic {
+    uint64_t requests = 0, bytes = 0;
+    Duration time{};
+  };
+  // The image's meter counts these too: a chore's request, and a wait for a debt.
+  void leave_out(Traffic traffic);
+  // What `metered` has gained since the last call, without those.
+  Traffic take_guests_traffic(Traffic metered);
+
+  Brake brake;
+  Tenant tenant;
+  Duration time_held{};  // in all
+
  private:
   void count_time_in_debt(Instant now);
 
@@ -52,6 +70,7 @@ class Limiter {
   Instant requests_paid_at_ = Instant::min(), bytes_paid_at_ = Instant::min();
   Instant counted_until_;
   Duration time_in_debt_{};
+  Traffic accounted_;
 };
 
 }  // namespace atsfs

@@ -1,1 +1,1 @@
-atsfs_library(atsfs_image LINK atsfs_map)
+atsfs_library(atsfs_image LINK atsfs_map atsfs_share)

@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "image/heirs.h"
+#include "map/fill.h"
 #include "map/flatten.h"
 #include "map/headroom.h"
 #include "map/origin.h"
@@ -13,6 +14,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint32_t blocks_between_yields = 256;
+constexpr uint64_t bytes_of_a_step = 2 * pages_per_piece * page_bytes;  // each is read twice
 
 // Outside any turn, which may be all that can free a block.
 Task<> ask_for_space(ImageContext& context, Freeing& freeing, FileId file) {
@@ -105,8 +107,8 @@ Task<Status> Flattener::walk(TaskGroup& copies) {
 
 // A brief turn has the caller's step, and takes only those that are to be had at once.
 Task<Result<FreeingPace::Step>> Flattener::next_step(TaskGroup& copies) {
-  if (!is_brief) co_return co_await freeing.pace.begin_step();
-  FreeingPace::Step step = freeing.pace.try_step();
+  if (!is_brief) co_return co_await freeing.pace.begin_step(bytes_of_a_step);
+  FreeingPace::Step step = freeing.pace.try_step(bytes_of_a_step);
   if (!step) co_await copies.wait_until_fewer_than(std::max<size_t>(copies.running(), 1));
   co_return std::move(step);
 }

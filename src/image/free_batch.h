@@ -7,7 +7,7 @@
 #include <list>
 
 #include "image/tidy_turn.h"
-#include "space/freeing_pace.h"
+#include "share/chore_pace.h"
 
 namespace atsfs {
 
@@ -18,11 +18,12 @@ inline constexpr Duration brief_turn = 100ms;
 inline constexpr size_t batch_blocks = 32 * 1024;
 
 class FreeBatch;
+using FreeingPace = ChorePace;
 
 // What all freeing on a host shares.
 struct Freeing {
   Regions& regions;
-  FreeingPace pace;
+  ChorePace& pace;
   std::list<FreeBatch*> batches;
   RegionIndex last_visited;
   std::set<FileId> asking_for_space;  // clones that are being flattened

@@ -10,12 +10,12 @@ constexpr uint32_t beats_of_longest_rest = 16;
 
 }  // namespace
 
-Tidier::Tidier(ImageContext& context, Images& images, Regions& regions)
+Tidier::Tidier(ImageContext& context, Images& images, Regions& regions, ChorePace& pace)
     : context_(context),
       session_(context.session),
       queue_(context.tidy_queue),
       images_(images),
-      freeing_{regions, {session_, context.registry, context.heartbeat}} {}
+      freeing_{regions, pace} {}
 
 void Tidier::start() { session_.background().spawn(run()); }
 

@@ -9,7 +9,7 @@ namespace atsfs {
 
 class Tidier {
  public:
-  Tidier(ImageContext& context, Images& images, Regions& regions);
+  Tidier(ImageContext& context, Images& images, Regions& regions, ChorePace& pace);
   void start();
   // Gives the queue a moment to empty, before an unmount.
   Task<Status> finish(Duration limit);

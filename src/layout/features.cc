@@ -17,6 +17,8 @@ std::string name_of(Feature feature) {
       return "dated_sizes";
     case Feature::lone_pages:
       return "lone_pages";
+    case Feature::advice:
+      return "advice";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }
@@ -27,7 +29,7 @@ std::string name_of(Feature feature) {
 void play_a_newer_version() { plays_newer = true; }
 
 Features Features::released() {
-  return of_the_format() | of(Feature::dated_sizes) | of(Feature::lone_pages);
+  return of_the_format() | of(Feature::dated_sizes) | of(Feature::lone_pages) | of(Feature::advice);
 }
 
 Features Features::of_this_program() {

@@ -82,6 +82,8 @@ struct Bulletin {
   MendingAnswer answer;
   // With Feature::lone_pages, and apart: a page before this may have only one copy.
   Sequence lone_end;
+  // With Feature::advice, and apart: see demand.h. `wanted` is cut short to make room for it.
+  std::vector<uint8_t> advice;
 
   bool operator==(const Bulletin&) const = default;
   static void fields(auto& codec, auto& self) {
@@ -148,6 +150,7 @@ struct SlotRecord {
     codec(self.bulletin.offered);
     codec(self.suspension, self.key_limit);
     codec(self.bulletin.lone_end);
+    codec(self.bulletin.advice);
   }
   bool is_valid(const Geometry& geometry) const {
     return state <= SlotState::left && (state == SlotState::empty) == (number == 0) &&

@@ -14,27 +14,27 @@ constexpr double most_window_for_its_use = 3;
 
 }  // namespace
 
-void ChoreRule::begin(const Fleet& fleet, bool has_guests) {
+void ChoreRule::begin(const FleetDemand& fleet, bool has_guests) {
   has_guests_ = has_guests;
   has_heard_ = fleet.hosts == 0;
   proposal_ = recent_window_ = std::max(least(fleet), fleet.chore_window / (fleet.hosts + 1));
 }
 
-double ChoreRule::least(const Fleet& fleet) const {
+double ChoreRule::least(const FleetDemand& fleet) const {
   const double of_all = !has_guests_      ? window_with_no_guests
                         : fleet.is_hungry ? window_in_a_famine
                                           : least_window;
   return of_all / (1 + (has_heard_ ? fleet.chore_hosts : fleet.hosts));
 }
 
-double ChoreRule::window(const Fleet& fleet) const {
+double ChoreRule::window(const FleetDemand& fleet) const {
   if (has_heard_ && is_alone(fleet)) return unbounded;
   const bool is_agreed = has_heard_ && !fleet.is_mute;
   const double mean = (fleet.chore_window + proposal_) / (fleet.chore_hosts + 1);
   return std::max(is_agreed ? mean : proposal_, least(fleet));
 }
 
-void ChoreRule::look(Look look, const Fleet& fleet, const Gauge& gauge) {
+void ChoreRule::look(Look look, const FleetDemand& fleet, const Gauge& gauge) {
   if (std::exchange(has_guests_, look.has_guests) != look.has_guests && look.has_guests)
     proposal_ = recent_window_ = least(fleet);
   recent_use_ = smoothed(recent_use_, look.use);

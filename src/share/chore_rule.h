@@ -17,7 +17,7 @@ class ChoreRule {
 
   // After a time with no chores. A fleet works by the clock, so until it has heard otherwise, this
   // host assumes that all have begun.
-  void begin(const Fleet& fleet, bool has_guests);
+  void begin(const FleetDemand& fleet, bool has_guests);
   void note_heard() { has_heard_ = true; }
   void end() { *this = {}; }
 
@@ -27,10 +27,10 @@ class ChoreRule {
     bool has_probed;
     bool has_guests;  // on any host
   };
-  void look(Look look, const Fleet& fleet, const Gauge& gauge);
+  void look(Look look, const FleetDemand& fleet, const Gauge& gauge);
 
-  double window(const Fleet& fleet) const;
-  bool is_at_its_least(const Fleet& fleet) const { return window(fleet) <= least(fleet); }
+  double window(const FleetDemand& fleet) const;
+  bool is_at_its_least(const FleetDemand& fleet) const { return window(fleet) <= least(fleet); }
   // Whether the window matters, so that peers should count this host, and it should probe.
   bool is_pressing() const { return looks_since_pressing_ < looks_of_memory; }
   void describe(Demand& demand) const;
@@ -38,8 +38,8 @@ class ChoreRule {
  private:
   static constexpr uint32_t looks_of_memory = 5;
 
-  double least(const Fleet& fleet) const;
-  bool is_alone(const Fleet& fleet) const { return !has_guests_ && fleet.chore_hosts == 0; }
+  double least(const FleetDemand& fleet) const;
+  bool is_alone(const FleetDemand& fleet) const { return !has_guests_ && fleet.chore_hosts == 0; }
 
   double proposal_ = 0, recent_window_ = 0, recent_use_ = 0;
   uint32_t looks_since_pressing_ = looks_of_memory;

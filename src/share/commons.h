@@ -20,7 +20,7 @@ class Commons {
   virtual Task<Status> wait(Signal& signal, std::optional<Duration> limit) = 0;
 
   // Of the peers that have lately beaten, so a dead or stalled host's demand lapses.
-  virtual Fleet fleet() const = 0;
+  virtual FleetDemand fleet() const = 0;
   virtual void publish(const Demand& demand) = 0;  // with the next heartbeat
   virtual void beat_soon() = 0;
   virtual Task<> read_slots() = 0;

@@ -8,7 +8,7 @@
 
 namespace atsfs {
 
-struct Fleet {
+struct FleetDemand {
   void add(const Demand& peer) {
     ++hosts;
     has_guests |= peer.has_guests;

@@ -19,13 +19,18 @@ constexpr Duration unneeded_for = 2s;
 // undone after the time that other hosts need to catch their own floods.
 constexpr double deepest_vain_cut = 0.5, gain_of_a_cut = 0.8;
 constexpr Duration patience_with_a_cut = 1500ms;
+constexpr Duration stall = 3 * look_interval;
 constexpr double steepest_step = 2;
 
 }  // namespace
 
-void GuestRule::look(Look look, std::span<const ImageUse> images, const Fleet& fleet,
+void GuestRule::look(Look look, std::span<const ImageUse> images, const FleetDemand& fleet,
                      Gauge& gauge) {
   ATSFS_ASSERT(look.elapsed > 0s);
+  if (look.elapsed > stall) {  // what it has measured meanwhile says nothing of the array
+    draining_until_ = look.now + look_interval * 3 / 2;
+    for (Flow& flow : flows_ | std::views::values) flow.needed_at = look.now;
+  }
   // While images are held the queue is short, and another could hide below the target.
   const bool has_a_level = level_with(fleet) > 0;
   measure(look, images, has_a_level ? gauge.chores_target() : gauge.guests_target());
@@ -55,13 +60,13 @@ void GuestRule::measure(Look look, std::span<const ImageUse> images, double slow
     const bool is_slowed = in_seconds(image.time) > slow_answer * double(image.requests);
     flow.is_busy = flow.is_held || (is_slowed && flow.rate >= least_busy_rate);
     if (!flow.is_held) continue;
-    flow.use = smoothed(flow.use, image.hold->take_use() / seconds / (level_ * flow.weight));
+    flow.use = smoothed(flow.use, image.brake->take_use() / seconds / (level_ * flow.weight));
     if (flow.use >= needed_use && host_rate_ >= needed_host_rate) flow.needed_at = look.now;
   }
   host_rate_ = smoothed(host_rate_, host_rate);
 }
 
-void GuestRule::weigh(std::span<const ImageUse> images, const Fleet& fleet) {
+void GuestRule::weigh(std::span<const ImageUse> images, const FleetDemand& fleet) {
   busy_images_.clear();
   for (const ImageUse& image : images) {
     if (image.tenant.weight > 0 && flows_.at(image.image).is_busy)
@@ -84,12 +89,12 @@ void GuestRule::weigh(std::span<const ImageUse> images, const Fleet& fleet) {
   }
 }
 
-double GuestRule::level_with(const Fleet& fleet) const {
+double GuestRule::level_with(const FleetDemand& fleet) const {
   const double weight = fleet.weight + weight_;
   return weight > 0 ? std::max((fleet.window + proposal_ * weight_) / weight, least_level) : 0;
 }
 
-void GuestRule::propose(Instant now, const Fleet& fleet, Gauge& gauge) {
+void GuestRule::propose(Instant now, const FleetDemand& fleet, Gauge& gauge) {
   const double weight = fleet.weight + weight_, window = level_ * weight;
   const double delay = gauge.delay(), target = gauge.guests_target();
   recent_level_ = smoothed_ratio(recent_level_, level_);
@@ -110,7 +115,7 @@ void GuestRule::propose(Instant now, const Fleet& fleet, Gauge& gauge) {
 }
 
 // What a full array answers within the target is all that it needs to have in flight.
-void GuestRule::admit(Look look, const Fleet& fleet, Gauge& gauge) {
+void GuestRule::admit(Look look, const FleetDemand& fleet, Gauge& gauge) {
   const double target = gauge.guests_target(), level = level_with(fleet);
   const double bar =
       level > 0 ? level / target : part_of_the_top_rate * std::max(top_rate_, fleet.top_rate);
@@ -136,16 +141,16 @@ void GuestRule::admit(Look look, const Fleet& fleet, Gauge& gauge) {
   draining_until_ = look.now + look_interval * 3 / 2;
 }
 
-void GuestRule::apply(Look look, std::span<const ImageUse> images, const Fleet& fleet,
+void GuestRule::apply(Look look, std::span<const ImageUse> images, const FleetDemand& fleet,
                       double target) {
   level_ = level_with(fleet);
   if (is_holding()) look.line.set(look.now, level_ * weight_, least_host_rate, from_seconds(target));
   for (const ImageUse& image : images) {
     const Flow& flow = flows_.at(image.image);
     if (flow.is_held) {
-      image.hold->set(flow.weight / weight_);
-    } else if (image.hold->is_on()) {
-      image.hold->release();
+      image.brake->set(look.line, flow.weight / weight_);
+    } else if (image.brake->is_on()) {
+      image.brake->release();
     }
   }
 }

@@ -16,7 +16,7 @@
 
 #include "share/fleet.h"
 #include "share/gauge.h"
-#include "share/hold.h"
+#include "share/brake.h"
 
 namespace atsfs {
 
@@ -32,7 +32,7 @@ struct ImageUse {
   Tenant tenant;
   uint64_t requests = 0, bytes = 0;
   Duration time{};  // that those took
-  Hold* hold = nullptr;
+  Brake* brake = nullptr;
 };
 
 class GuestRule {
@@ -46,7 +46,7 @@ class GuestRule {
     bool has_probed;  // the gauge has news
     bool has_heard;   // the slots were read after this host came to suspect a flood
   };
-  void look(Look look, std::span<const ImageUse> images, const Fleet& fleet, Gauge& gauge);
+  void look(Look look, std::span<const ImageUse> images, const FleetDemand& fleet, Gauge& gauge);
 
   void describe(Demand& demand) const;
   bool suspects_a_flood() const { return suspects_; }
@@ -66,11 +66,11 @@ class GuestRule {
   };
 
   void measure(Look look, std::span<const ImageUse> images, double slow_answer);
-  void weigh(std::span<const ImageUse> images, const Fleet& fleet);
-  void admit(Look look, const Fleet& fleet, Gauge& gauge);
-  void propose(Instant now, const Fleet& fleet, Gauge& gauge);
-  void apply(Look look, std::span<const ImageUse> images, const Fleet& fleet, double target);
-  double level_with(const Fleet& fleet) const;
+  void weigh(std::span<const ImageUse> images, const FleetDemand& fleet);
+  void admit(Look look, const FleetDemand& fleet, Gauge& gauge);
+  void propose(Instant now, const FleetDemand& fleet, Gauge& gauge);
+  void apply(Look look, std::span<const ImageUse> images, const FleetDemand& fleet, double target);
+  double level_with(const FleetDemand& fleet) const;
 
   std::map<uint64_t, Flow> flows_;
   std::map<uint16_t, uint32_t> busy_images_;  // by tenant

@@ -40,7 +40,7 @@ void Scheduler::announce_a_change_of_policy() {
 }
 
 void Scheduler::note_heartbeat(Duration took) {
-  const Fleet fleet = commons_.fleet();
+  const FleetDemand fleet = commons_.fleet();
   const bool are_chores_light =
       pace_.is_active() ? chores_.is_at_its_least(fleet)
                         : fleet.chore_window <= ChoreRule::least_window;
@@ -68,7 +68,7 @@ void Scheduler::look_at_guests(Duration elapsed, std::span<const ImageUse> image
   const uint64_t reading = settle_gauge();
   const bool has_probed = std::exchange(reading_of_guests_, reading) != reading;
   const bool was_holding = guests_.is_holding();
-  const Fleet fleet = images.empty() ? Fleet{} : commons_.fleet();
+  const FleetDemand fleet = images.empty() ? FleetDemand{} : commons_.fleet();
   guests_.look({now, elapsed, line, has_probed && gauge_.delay() > 0, now < heard_at_ + news_lasts},
                images, fleet, gauge_);
   publish();
@@ -82,7 +82,7 @@ void Scheduler::look_at_guests(Duration elapsed, std::span<const ImageUse> image
 }
 
 void Scheduler::begin_chores() {
-  const Fleet fleet = commons_.fleet();
+  const FleetDemand fleet = commons_.fleet();
   chores_.begin(fleet, has_guests() || fleet.has_guests);
   chores_began_at_ = runtime_.now();
   has_asked_about_chores_ = false;
@@ -107,7 +107,7 @@ void Scheduler::look_at_chores(Duration elapsed) {
   if (pace_.end_if_idle()) {
     chores_.end();
   } else {
-    const Fleet fleet = commons_.fleet();
+    const FleetDemand fleet = commons_.fleet();
     if (runtime_.now() >= chores_began_at_ + beats_to_hear_mute_peers * commons_.beat_interval())
       chores_.note_heard();
     chores_.look({use.cost_seconds / in_seconds(std::max(elapsed, look_interval)), use.has_waited,
@@ -121,7 +121,7 @@ void Scheduler::look_at_chores(Duration elapsed) {
 // Hosts that began together speak now, and all listen a moment later.
 Task<> Scheduler::hear_of_chores() {
   has_asked_about_chores_ = true;
-  if (const Fleet fleet = commons_.fleet(); fleet.is_mute || fleet.hosts == 0) co_return;
+  if (const FleetDemand fleet = commons_.fleet(); fleet.is_mute || fleet.hosts == 0) co_return;
   commons_.beat_soon();
   (void)co_await commons_.wait(never_, look_interval / 2);
   co_await commons_.read_slots();

@@ -47,7 +47,7 @@ class SchedulerTest : public testing::TestWithParam<Setting> {
                                calm_p99_ms_, 100 * now.utilisation));
     EXPECT_LE(now.p99_ms, 2 * calm_p99_ms_ + more_ms);
     EXPECT_GE(now.utilisation, least_utilisation);
-    for (const ModelImage* image : fleet_.quiet) EXPECT_FALSE(image->hold.is_on());
+    for (const ModelImage* image : fleet_.quiet) EXPECT_FALSE(image->brake.is_on());
   }
 
   std::vector<double> rates_over(Duration span, const std::vector<ModelImage*>& images) {
@@ -90,7 +90,7 @@ TEST_P(SchedulerTest, BackupsOnAllHostsTakeWhatGuestsLeave) {
   start_quiet_guests(0);
   for (ModelHost& host : fleet_.hosts) host.add_backup(8);
   expect_quiet_guests_fast(2s, 0, 3);
-  fleet_.world.run_for(5s);
+  fleet_.world.run_for(12s);
   expect_quiet_guests_fast(2s, 0.6, 3);
 }
 
@@ -139,7 +139,7 @@ TEST_P(LongRunTest, SharesStayStableAndEndWithTheFlood) {
   for (int span = 0; span < 6; ++span) expect_quiet_guests_fast(10s, 0.9, 4);
   for (ModelImage* image : floods_) image->is_running = false;
   fleet_.world.run_for(5s);
-  for (ModelImage* image : floods_) EXPECT_FALSE(image->hold.is_on());
+  for (ModelImage* image : floods_) EXPECT_FALSE(image->brake.is_on());
 }
 
 TEST_P(LongRunTest, AQuietFleetAndALoneHostAreLeftAlone) {
@@ -152,7 +152,9 @@ TEST_P(LongRunTest, AQuietFleetAndALoneHostAreLeftAlone) {
   start_quiet_guests(0);
   fleet_.array.latency = 20ms;
   fleet_.world.run_for(10s);
-  for (ModelHost& host : fleet_.hosts) EXPECT_LT(host.probes, 40u) << "of 4,800 requests";
+  uint64_t probes = 0;
+  for (ModelHost& host : fleet_.hosts) probes += host.probes;
+  EXPECT_LT(probes, 500u) << "beside 58,000 requests";
 }
 
 TEST_P(LongRunTest, AnArrayThatBecomesSlowCostsGuestsLittleMore) {

@@ -58,11 +58,8 @@ struct ModelSlot {
 };
 
 struct ModelImage {
-  explicit ModelImage(std::shared_ptr<HostLine> line, Tenant its_tenant = {})
-      : hold(std::move(line)), tenant(its_tenant) {}
-
-  Hold hold;
   Tenant tenant;
+  Brake brake;
   ImageUse use;
   uint64_t requests = 0;
   bool is_running = true, was_ever_held = false;
@@ -81,13 +78,13 @@ class ModelHost final : public Commons {
 
   // Its requests come whether or not earlier ones have been answered.
   ModelImage& add_quiet_image(double rate, std::vector<Duration>& latencies) {
-    ModelImage& image = images.emplace_back(line_);
+    ModelImage& image = images.emplace_back();
     tasks_.spawn(arrive(image, rate, latencies));
     return image;
   }
 
   ModelImage& add_flood(uint64_t bytes, uint32_t depth, bool writes, Tenant tenant = {}) {
-    ModelImage& image = images.emplace_back(line_, tenant);
+    ModelImage& image = images.emplace_back(tenant);
     Semaphore& line = lines_.emplace_back(clock);
     for (uint32_t each = 0; each < depth; ++each) tasks_.spawn(flood(image, line, bytes, writes));
     return image;
@@ -114,7 +111,7 @@ class ModelHost final : public Commons {
     }
     co_return is_stopping_ ? fail(Code::fenced, "the test is over") : ok();
   }
-  Fleet fleet() const override { return fleet_; }
+  FleetDemand fleet() const override { return fleet_; }
   void publish(const Demand& demand) override { draft_ = encode_demand(demand); }
   void beat_soon() override { tasks_.spawn(write_slot()); }
   Task<> read_slots() override {
@@ -162,22 +159,22 @@ class ModelHost final : public Commons {
       std::vector<ImageUse> uses;
       for (uint64_t number = 0; ModelImage & image : images) {
         ImageUse use = std::exchange(image.use, {});
-        use.image = number++, use.tenant = image.tenant, use.hold = &image.hold;
-        image.was_ever_held |= image.hold.is_on();
-        if (use.requests > 0 || image.hold.is_on()) uses.push_back(use);
+        use.image = number++, use.tenant = image.tenant, use.brake = &image.brake;
+        image.was_ever_held |= image.brake.is_on();
+        if (use.requests > 0 || image.brake.is_on()) uses.push_back(use);
       }
-      scheduler.look_at_guests(clock.now() - last, uses, *line_);
+      scheduler.look_at_guests(clock.now() - last, uses, line_);
     }
   }
 
   // As a front end does it, with timers that are a little late.
   Task<> take_turn(ModelImage& image, Semaphore& line, uint64_t bytes) {
-    if (!image.hold.is_on()) co_return;
+    if (!image.brake.is_on()) co_return;
     const auto turn = co_await line.acquire();
-    const Place place = image.hold.last_place();
-    for (Duration wait; (wait = image.hold.next_wait(place, clock.now())) > 0s;)
+    const LinePlace place = image.brake.last_place();
+    for (Duration wait; (wait = image.brake.next_wait(place, clock.now())) > 0s;)
       co_await clock.sleep(wait + 60us);
-    image.hold.charge(clock.now(), bytes);
+    image.brake.charge(clock.now(), bytes);
   }
 
   Task<> request(ModelImage& image, Semaphore& line, uint64_t bytes, bool writes) {
@@ -186,7 +183,7 @@ class ModelHost final : public Commons {
     co_await array_.command(clock, bytes, writes);
     ++image.requests, ++image.use.requests;
     image.use.bytes += bytes, image.use.time += clock.now() - began;
-    if (image.hold.is_on()) image.hold.note_answer(clock.now(), clock.now() - began);
+    if (image.brake.is_on()) image.brake.note_answer(clock.now() - began);
   }
 
   Task<> timed_request(ModelImage& image, Semaphore& line, std::vector<Duration>& latencies) {
@@ -223,8 +220,8 @@ class ModelHost final : public Commons {
   std::deque<ModelSlot>& slots_;
   const size_t index_;
   std::vector<uint8_t> draft_;
-  Fleet fleet_;
-  const std::shared_ptr<HostLine> line_ = std::make_shared<HostLine>();
+  FleetDemand fleet_;
+  HostLine line_;
   std::deque<Semaphore> lines_;
   std::list<Signal*> waits_;
   bool is_stopping_ = false;

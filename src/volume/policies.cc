@@ -51,9 +51,13 @@ Task<Result<uint8_t>> add_policy_marks(HostSession& session, uint8_t marks) {
   co_return policy_marks_in(lease.record());
 }
 
+bool is_a_policy(std::string_view xattr) {
+  return xattr == quota_xattr || xattr == caps_xattr || xattr == weight_xattr;
+}
+
 Task<Status> announce_policy(HostSession& session, FileAttributes& attributes, FileId file,
                              std::string name) {
-  if (name != quota_xattr && name != caps_xattr) co_return ok();
+  if (!is_a_policy(name)) co_return ok();
   CO_ASSIGN(const FileRecords records, co_await read_file(session, file));
   if (records.inode.kind != FileKind::directory) co_return ok();
   const bool is_the_roots_quota = file == root_directory && name == quota_xattr;

@@ -16,4 +16,6 @@ Task<Result<uint8_t>> add_policy_marks(HostSession& session, uint8_t marks);
 
 Task<Status> forget_host(HostSession& session, Registry& registry, std::string name);
 
+bool is_a_policy(std::string_view xattr);
+
 }  // namespace atsfs

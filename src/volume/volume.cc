@@ -21,6 +21,7 @@
 #include "volume/grow.h"
 #include "volume/policies.h"
 #include "volume/replay.h"
+#include "volume/slot_commons.h"
 #include "volume/snapshots.h"
 #include "volume/status_board.h"
 #include "volume/sweeper.h"
@@ -64,17 +65,20 @@ struct Volume::Parts {
   }
   Task<> watch_superblock(std::function<void(VolumeOutline)> save_outline);
   Task<Status> give_everything_back();
+  Task<Status> tell_peers_if(bool changes_a_policy, Task<Status> change);
 
   HostSession session;
   Membership membership;
   Registry& registry = membership.registry();
   Heartbeat& heartbeat = membership.heartbeat();
+  SlotCommons commons{session, registry, heartbeat};
+  Scheduler scheduler{commons};
   Journal journal{session, heartbeat};
   Regions regions{session, registry, heartbeat, journal};
   Pool pool;
   ImageContext context;
   Images images{context};
-  Tidier tidier{context, images, regions};
+  Tidier tidier{context, images, regions, scheduler.chores()};
   Locks locks{context, images};
   FileAttributes attributes{context, images};
   Directories directories{context, images, attributes};
@@ -128,6 +132,16 @@ Task<Status> Volume::Parts::give_everything_back() {
       [this] { return journal.is_checkpointed() || !guard("unmount_forgets_no_record"); });
 }
 
+// Even a change that has failed may have landed.
+Task<Status> Volume::Parts::tell_peers_if(bool changes_a_policy, Task<Status> change) {
+  const Status status = co_await change;
+  if (changes_a_policy && session.has(Feature::advice)) {
+    scheduler.announce_a_change_of_policy();
+    heartbeat.announce_soon();
+  }
+  co_return status;
+}
+
 Volume::Volume(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Volume::~Volume() { ATSFS_ASSERT(is_fenced()); }
 
@@ -166,6 +180,7 @@ Task<Result<std::unique_ptr<Volume>>> Volume::mount(Runtime& runtime, Device& de
   }
   if (options.fills_its_journal && options.reserve_bytes != 0)
     parts.session.background().spawn(fill_ring(parts.session, parts.heartbeat, parts.journal));
+  parts.commons.start(parts.scheduler);
   parts.pool.start();
   parts.sweeper.start();
   parts.images.start();
@@ -205,6 +220,7 @@ std::string Volume::why_fenced() const {
 Incarnation Volume::incarnation() const { return parts_->session.self(); }
 uint64_t Volume::volume_id() const { return parts_->session.geometry().volume_id; }
 const Superblock& Volume::superblock() const { return parts_->session.superblock(); }
+Scheduler& Volume::scheduler() { return parts_->scheduler; }
 const Registry& Volume::registry() const { return parts_->registry; }
 
 Deadlines Volume::deadlines() const { return parts_->session.superblock().deadlines(); }
@@ -389,8 +405,11 @@ Task<Status> Volume::remove_directory(FileId directory, std::string name, Commit
 
 Task<Status> Volume::rename(FileId from_directory, std::string from_name, FileId to_directory,
                             std::string to_name, RenameMode mode, CommitNote* note, Caller caller) {
-  return parts_->directories.rename(from_directory, std::move(from_name), to_directory,
-                                    std::move(to_name), mode, note, std::move(caller));
+  const Status status =
+      co_await parts_->directories.rename(from_directory, std::move(from_name), to_directory,
+                                          std::move(to_name), mode, note, std::move(caller));
+  if (from_directory != to_directory) parts_->scheduler.announce_a_change_of_policy();
+  co_return status;
 }
 
 Snapshots& Volume::snapshots() { return parts_->snapshots; }
@@ -415,22 +434,25 @@ Task<Status> Volume::set_xattr(FileId file, std::string name, std::string value,
                                CommitNote* note, Caller caller) {
   auto edit = [value = std::move(value)](const std::string&) { return value; };
   CO_TRY(co_await announce_policy(parts_->session, parts_->attributes, file, name));
-  co_return co_await parts_->attributes.edit_xattr(file, std::move(name), std::move(edit), mode,
-                                                   note, std::move(caller));
+  co_return co_await parts_->tell_peers_if(
+      is_a_policy(name),
+      parts_->attributes.edit_xattr(file, name, std::move(edit), mode, note, std::move(caller)));
 }
 
 Task<Status> Volume::edit_xattr(
     FileId file, std::string name,
     std::function<std::optional<std::string>(const std::string&)> edit) {
   CO_TRY(co_await announce_policy(parts_->session, parts_->attributes, file, name));
-  co_return co_await parts_->attributes.edit_xattr(file, std::move(name), std::move(edit),
-                                                   XattrMode::any, nullptr, {});
+  co_return co_await parts_->tell_peers_if(
+      is_a_policy(name),
+      parts_->attributes.edit_xattr(file, name, std::move(edit), XattrMode::any, nullptr, {}));
 }
 
 Task<Status> Volume::remove_xattr(FileId file, std::string name, CommitNote* note, Caller caller) {
   auto edit = [](const std::string&) { return std::nullopt; };
-  return parts_->attributes.edit_xattr(file, std::move(name), edit, XattrMode::replace, note,
-                                       std::move(caller));
+  return parts_->tell_peers_if(
+      is_a_policy(name),
+      parts_->attributes.edit_xattr(file, name, edit, XattrMode::replace, note, std::move(caller)));
 }
 
 Task<Result<bool>> Volume::was_committed(const CommitNote& note) {

@@ -27,6 +27,7 @@ class LastingMemory;
 struct CommitNote;
 class FileLocks;
 class Registry;
+class Scheduler;
 class Snapshots;
 class GrowthGate;
 struct LookAhead;
@@ -124,6 +125,7 @@ class Volume {
   SpaceUsage space_usage() const;
   VolumeCounters counters() const;
   StatusBoard& status_board();
+  Scheduler& scheduler();  // see share/scheduler.h
 
   // A lookup finds a damaged file too, so that it can be deleted. Its size is then 0, and only
   // attributes() says that it is not known.

@@ -185,6 +185,12 @@ void print_sessions(const Json& counters) {
       counted(uint64_t(counters.value("sessions", 0.0)), "session", "sessions"));
 }
 
+void print_held_images(const Json& counters) {
+  if (const auto held = uint64_t(counters.value("held_images", 0.0)); held > 0)
+    say("array:   busy, so this host holds {} to a fair share; see 'atsfs top'\n",
+        counted(held, "image", "images"));
+}
+
 void print_paths(const Json& paths) {
   for (const char* heading = "paths:"; const Json& path : paths) {
     const std::string trouble = path.value("trouble", "");
@@ -240,6 +246,7 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
       is_earlier(status.count) ? ", as counted at " + local_time(status.count.time) : "");
   if (target.daemon) print_paths(target.daemon->value("paths", Json::array()));
   if (target.daemon) print_sessions(target.daemon->value("counters", Json::object()));
+  if (target.daemon) print_held_images(target.daemon->value("counters", Json::object()));
   print_host_summary(status.hosts.hosts);
 }
 

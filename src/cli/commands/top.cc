@@ -85,11 +85,13 @@ std::vector<Json> compare(Sample& before, const Sample& after, Names& names) {
       requests += row[operation].value("per_second", 0.0);
     }
     row["waited_seconds"] = image.value("waited_seconds", 0);
-    auto at_limit = [](const Json& of) {
-      return of.is_object() ? of.value("nanoseconds_at_limit", 0.0) : 0.0;
+    auto share_of = [&](const char* nanoseconds) {
+      const Json& earlier = before.images[inode];
+      const double then = earlier.is_object() ? earlier.value(nanoseconds, 0.0) : 0.0;
+      return std::clamp((image.value(nanoseconds, 0.0) - then) / 1e9 / seconds, 0.0, 1.0);
     };
-    row["share_at_limit"] =
-        std::clamp((at_limit(image) - at_limit(before.images[inode])) / 1e9 / seconds, 0.0, 1.0);
+    row["share_at_limit"] = share_of("nanoseconds_at_limit");
+    row["share_held"] = share_of("nanoseconds_held");
     if (requests == 0 && row["waited_seconds"] == 0 && row["share_at_limit"] == 0) continue;
     row["image"] = names.of(inode);
     row["limit"] = caps_to_json(decode_caps(image.value("caps", "")));
@@ -118,6 +120,7 @@ Caps caps_from_json(const Json& limit) {
 std::string note_of_wait(const Json& row) {
   const std::string wait = describe_wait(row.value("waited_seconds", 0) * 1s);
   if (!wait.empty()) return fmt::format("  ({})", wait);
+  if (row.value("share_held", 0.0) > 0) return "  (held to its share of a busy array)";
   const double share = row.value("share_at_limit", 0.0);
   return share == 0 ? ""
                     : fmt::format("  (held at its limit for {:.0f}% of the time)", 100 * share);

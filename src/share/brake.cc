@@ -1,4 +1,4 @@
-#include "share/hold.h"
+#include "share/brake.h"
 
 #include <algorithm>
 
@@ -35,26 +35,22 @@ void HostLine::advance(Instant now) {
   if (now > advanced_at_) front_ += speed() * in_seconds(now - std::exchange(advanced_at_, now));
 }
 
-void Hold::set(double part_of_the_line) {
+void Brake::set(HostLine& line, double part_of_the_line) {
+  if (!line_) line_ = &line;
+  ATSFS_ASSERT(line_ == &line);
   std::scoped_lock lock(line_->mutex_);
   ATSFS_ASSERT(part_of_the_line > 0 && line_->window_ > 0);
-  if (!is_on_.exchange(true)) latency_ = line_->latency_;
+  if (!is_on_.exchange(true)) latency_ = line_->latency_, use_ = 0;
   part_ = part_of_the_line;
 }
 
-void Hold::release() {
-  std::scoped_lock lock(line_->mutex_);
-  is_on_ = false;
-  use_ = last_place_ = 0;
-}
-
 // Answers that are far quicker than the others have not come from the array, and cost less.
-double Hold::load() const { return std::min(4 * latency_ / line_->latency_, 1.0); }
+double Brake::load() const { return std::min(4 * latency_ / line_->latency_, 1.0); }
 
-Place Hold::charge(Instant now, uint64_t bytes) {
+LinePlace Brake::charge(Instant now, uint64_t bytes) {
+  if (!is_on()) return 0;
   HostLine& line = *line_;
   std::scoped_lock lock(line.mutex_);
-  if (!is_on_) return 0;
   line.advance(now);
   const double cost = cost_of(bytes) * load(), speed = line.speed();
   use_ += cost * line.latency_;
@@ -66,13 +62,14 @@ Place Hold::charge(Instant now, uint64_t bytes) {
   return last_place_ = std::max(earliest_, line.end_);
 }
 
-Place Hold::last_place() const {
+LinePlace Brake::last_place() const {
+  if (!is_on()) return 0;
   std::scoped_lock lock(line_->mutex_);
   return last_place_;
 }
 
 // The line may speed up meanwhile.
-Duration Hold::next_wait(Place place, Instant now) const {
+Duration Brake::next_wait(LinePlace place, Instant now) const {
   if (!is_on()) return 0s;
   std::scoped_lock lock(line_->mutex_);
   line_->advance(now);
@@ -82,19 +79,19 @@ Duration Hold::next_wait(Place place, Instant now) const {
 }
 
 // An answer counts for more if it is the first for a while.
-void Hold::note_answer(Instant now, Duration took) {
+void Brake::note_answer(Duration took) {
+  if (!is_on()) return;
   HostLine& line = *line_;
   std::scoped_lock lock(line.mutex_);
-  if (!is_on_) return;
-  line.advance(now);
   const double seconds =
       std::clamp(in_seconds(took), 1e-6, longest_answer_in_targets * line.target_);
   latency_ += (seconds - latency_) / 4;
-  const double silence = in_seconds(now - std::exchange(line.answered_at_, now));
+  const double silence = in_seconds(line.advanced_at_ - std::exchange(line.answered_at_, line.advanced_at_));
   line.latency_ += (seconds - line.latency_) * load() * std::clamp(silence / line.target_, 0.25, 0.75);
 }
 
-double Hold::take_use() {
+double Brake::take_use() {
+  if (!is_on()) return 0;
   std::scoped_lock lock(line_->mutex_);
   return std::exchange(use_, 0);
 }

@@ -7,7 +7,6 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
 #include <mutex>
 
 #include "base/runtime.h"
@@ -15,7 +14,7 @@
 namespace atsfs {
 
 // In a HostLine, as the cost of all that goes before.
-using Place = double;
+using LinePlace = double;
 
 class HostLine {
  public:
@@ -23,41 +22,39 @@ class HostLine {
   void set(Instant now, double window, double least_rate, Duration target);
 
  private:
-  friend class Hold;
+  friend class Brake;
   double speed() const;
   void advance(Instant now);
 
-  std::mutex mutex_;  // also for its Holds
+  std::mutex mutex_;  // also for its Brakes
   double window_ = 0, least_rate_ = 0, target_ = 0, latency_ = 0;
-  Place front_ = 0, end_ = 0;
+  LinePlace front_ = 0, end_ = 0;
   Instant advanced_at_, answered_at_;
 };
 
-class Hold {
+class Brake {
  public:
-  // The line is the same for as long as the process, since other threads use it without asking.
-  explicit Hold(std::shared_ptr<HostLine> line) : line_(std::move(line)) {}
-
-  bool is_on() const { return is_on_.load(std::memory_order_relaxed); }
-  void set(double part_of_the_line);
-  void release();
+  bool is_on() const { return is_on_.load(std::memory_order_acquire); }
+  // These two and take_use() are for one thread. The line is always the same, and outlives this.
+  void set(HostLine& line, double part_of_the_line);
+  void release() { is_on_ = false; }
 
   // Returns the place of the request after this one.
-  Place charge(Instant now, uint64_t bytes);
-  Place last_place() const;
+  LinePlace charge(Instant now, uint64_t bytes);
+  LinePlace last_place() const;
   // Until it is worth asking again. Zero once that place has come, or the image is released.
-  Duration next_wait(Place place, Instant now) const;
-  void note_answer(Instant now, Duration took);
+  Duration next_wait(LinePlace place, Instant now) const;
+  void note_answer(Duration took);
   // Cost times seconds in flight, since the last call.
   double take_use();
 
  private:
   double load() const;
 
-  const std::shared_ptr<HostLine> line_;
+  HostLine* line_ = nullptr;
   std::atomic<bool> is_on_ = false;
   double part_ = 1, latency_ = 0, use_ = 0;
-  Place earliest_ = -1e18, last_place_ = 0;
+  LinePlace earliest_ = -1e18, last_place_ = 0;
 };
 
 }  // namespace atsfs
