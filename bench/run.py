@@ -29,6 +29,7 @@ import scenarios_image
 import scenarios_kernel
 import scenarios_neighbours
 import scenarios_reserve
+import scenarios_sharing
 import scenarios_small_writes
 import scenarios_snapshots
 import scenarios_tails
@@ -82,6 +83,10 @@ SCENARIOS = {
     "trim": (scenarios_tails.trim, FRONT_ENDS, LATENCIES),
     "fleet-trim": (scenarios_freeing.fleet_trim, ["fuse"], LATENCIES),
     "mass-delete": (scenarios_freeing.mass_delete, ["fuse"], LATENCIES),
+    "floods": (scenarios_sharing.floods, FRONT_ENDS, ["1ms", "5ms"]),
+    "all-chores": (scenarios_sharing.all_chores, FRONT_ENDS, ["1ms", "5ms"]),
+    "weights": (scenarios_sharing.weights, FRONT_ENDS, ["1ms", "5ms"]),
+    "lone-guest": (scenarios_sharing.lone_guest, FRONT_ENDS, ["1ms", "5ms"]),
     "storm-snapshots": (scenarios_snapshots.storm_snapshots, FRONT_ENDS, LATENCIES),
     "storm-clones": (scenarios_clones.storm_clones, FRONT_ENDS, LATENCIES),
     "clone": (scenarios_clones.largest_clone, ["vhost"], LATENCIES),

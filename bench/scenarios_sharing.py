@@ -1,0 +1,155 @@
+"""Hosts compete for one array. It and the fleet are a tenth of the target's."""
+
+import os
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+
+from contest import OURS, Contest
+from scenarios_freeing import punch
+from subjects import MIB, WHOLE_BLOCKS, Atsfs, Subject, in_parallel
+
+COMMAND_RATE, LINK_MIB = 10_000, 300
+ARRAY = {"command_rate": COMMAND_RATE, "link_rate": f"{LINK_MIB}M"}
+QUIET = {"images": [0, 1], "rate": 375, "reads": 25, "overwrites": 75, "flushed": 0.1}
+FLOODING_DISKS = 8  # of each host that floods
+ONSET_SECONDS = 2
+FLOODS = {
+    "small": ({"reads": 1, "depth": 64}, {"pages_per_working_block": 64}),
+    "large": ({"overwrites": 1, "depth": 8}, WHOLE_BLOCKS | {"working_blocks": 16}),
+}
+
+Streams = dict[int, dict[str, dict[str, object]]]
+
+
+def array_totals(subject: Subject) -> Counter[str]:
+    totals: Counter[str] = Counter()
+    for operations in subject.array.counters().values():
+        for operation, each in operations.items():
+            totals.update({"commands": each["commands"], operation: each["sectors"] * 512})
+    return totals
+
+
+def flood_of(stream: dict[str, int], name: str = "flood") -> dict[str, dict[str, object]]:
+    return {f"{name} {disk}": {**stream, "images": [disk]} for disk in range(FLOODING_DISKS)}
+
+
+def beside_quiet_guests(
+    contest: Contest, subject: Subject, prefix: str, quiet: Streams, noise: Streams, chores: Callable[[], object] | None
+) -> None:
+    """The array's use is that of its busiest part, from the end of the onset."""
+    seconds, onset = contest.scaled((10, ONSET_SECONDS), (1, 0))
+    calm = contest.measure(subject, quiet, contest.scaled(4, 1))
+    used: Counter[str] = Counter()
+
+    def watch_the_array() -> None:
+        time.sleep(onset)
+        used.subtract(array_totals(subject))
+        time.sleep(seconds - onset)
+        used.update(array_totals(subject))
+
+    jobs = [watch_the_array, *([chores] if chores else [])]
+    busy = contest.measure(subject, quiet | noise, seconds, lambda: in_parallel(lambda job: job(), jobs))
+    link_seconds = max(used["read"], used["write"]) / MIB / LINK_MIB
+    figures = {
+        "calm_p99_ms": calm.p99("quiet"),
+        "p99_ms": busy.percentiles("quiet", onset)["p99_ms"],
+        "onset_p99_ms": busy.p99("quiet"),
+        "array_percent": 100 * max(used["commands"] / COMMAND_RATE, link_seconds) / (seconds - onset),
+    }
+    contest.record(subject, **{prefix + name: value for name, value in figures.items()})
+
+
+def floods(contest: Contest) -> None:
+    """Quiet guests' p99 while a sixth of the hosts flood, with small reads and with large writes."""
+    hosts, flooding = contest.scaled((12, 2), (3, 1))
+    quiet: Streams = {host: {"quiet": QUIET} for host in range(flooding, hosts)}
+    for name, (stream, plan) in FLOODS.items():
+        noise: Streams = dict.fromkeys(range(flooding), flood_of(stream))
+        setting = {"hosts": hosts, "images": FLOODING_DISKS, "fresh_blocks": 12, "array_options": ARRAY}
+        with contest.subjects(("thick", *OURS), peculiar=dict.fromkeys(noise, plan), **setting) as subjects:
+            for subject in contest.turns(subjects):
+                beside_quiet_guests(contest, subject, f"{name}_", quiet, noise, None)
+
+
+def prepare_chores(contest: Contest, subject: Atsfs, stack: ExitStack, host: int) -> list[Callable[[], object]]:
+    def disk(kind: str, mib: int) -> tuple[str, int]:
+        path = subject.path(f"{kind}-{host}.raw", host)
+        descriptor = stack.enter_context(open(path, "w+b", buffering=0)).fileno()
+        os.posix_fallocate(descriptor, 0, mib * MIB)
+        return str(path), descriptor
+
+    atsfs, copied_mib = subject.lab.atsfs, contest.scaled(48, 4)
+    sent, _ = disk("sent", contest.scaled(1024, 8))
+    atsfs("snapshot", "create", f"{sent}@full")
+    deleted, descriptor = disk("deleted", copied_mib)
+    atsfs("snapshot", "create", f"{deleted}@old")
+    for block in range(copied_mib):
+        os.pwrite(descriptor, os.urandom(4096), block * MIB)
+    atsfs("snapshot", "create", f"{deleted}@new")
+    clone = subject.path(subject.clone(f"flattened-{host}.raw", host, f"deleted-{host}.raw@new"), host)
+    _, trimmed = disk("trimmed", contest.scaled(2048, 8))
+
+    def for_a_while(*arguments: object) -> Callable[[], object]:
+        command = ["timeout", str(contest.scaled(10, 1)), str(subject.programs / "atsfs"), *map(str, arguments)]
+
+        def run() -> None:
+            if subprocess.run(command, stdout=subprocess.DEVNULL).returncode not in (0, 124):
+                raise RuntimeError(f"{command} failed")
+
+        return run
+
+    delete = partial(atsfs, "snapshot", "delete", f"{deleted}@old")
+    return [for_a_while("send", f"{sent}@full"), for_a_while("flatten", clone), delete, partial(punch, trimmed)]
+
+
+def all_chores(contest: Contest) -> None:
+    """Their p99 while every host sends a backup, deletes a snapshot, flattens a clone and trims."""
+    hosts = contest.scaled(12, 3)
+    quiet: Streams = {host: {"quiet": QUIET} for host in range(hosts)}
+    for _ in contest.rounds():
+        for name in contest.in_order([name for name in OURS if name in contest.options.subjects]):
+            with contest.subjects([name], hosts=hosts, images=2, array_options=ARRAY) as (subject,), ExitStack() as stack:
+                jobs = sum(in_parallel(partial(prepare_chores, contest, subject, stack), range(hosts)), [])
+                contest.rest([subject])
+                beside_quiet_guests(contest, subject, "", quiet, {}, partial(in_parallel, lambda job: job(), jobs))
+
+
+def weights(contest: Contest) -> None:
+    """Tenants with weights of 1 and 3 flood from different hosts."""
+    stream, plan = FLOODS["small"]
+    setting = {"hosts": 4, "images": FLOODING_DISKS, "peculiar": dict.fromkeys(range(4), plan), "array_options": ARRAY}
+    tenants = ["light", "light", "heavy", "heavy"]
+    with contest.subjects(["atsfs"], **setting) as subjects:
+        for subject in subjects:
+            for tenant, weight in {"light": 1, "heavy": 3}.items():
+                subject.path(tenant, 0).mkdir()
+                subject.lab.atsfs("weight", subject.path(tenant, 0), str(weight))
+            for number, image in enumerate(sorted(subject.host(0).mount.glob("*.raw"))):
+                image.rename(subject.path(tenants[number // FLOODING_DISKS], 0) / image.name)
+        for subject in contest.turns(subjects):
+            streams = {host: flood_of(stream, tenant) for host, tenant in enumerate(tenants)}
+            traffic = contest.measure(subject, streams, contest.scaled(10, 1)).traffic
+            answered: Counter[str] = Counter()
+            for name, each in traffic.items():
+                answered[name.split()[0]] += each.latencies(contest.scaled(4, 0)).answered
+            ratio = answered["heavy"] / answered["light"]
+            contest.record(subject, ratio=ratio, error_percent=100 * abs(ratio / 3 - 1))
+
+
+def lone_guest(contest: Contest) -> None:
+    """One busy guest on an array that is otherwise idle, and what a quiet host's 125 disks cost it."""
+    with contest.subjects(OURS, hosts=2, images=contest.scaled(125, 4), array_options=ARRAY) as subjects:
+        for subject in contest.turns(subjects):
+            images = list(range(subject.setting.images))
+            quiet = contest.measure(subject, {1: {"quiet": {"images": images, "rate": 375, "reads": 1}}}, contest.scaled(6, 1))
+            time.sleep(contest.scaled(6, 0))  # until the other host's guests are forgotten
+            busy = contest.measure(subject, {0: {"busy": {"images": [0], "reads": 1, "depth": 64}}}, contest.scaled(4, 1))
+            contest.record(
+                subject,
+                commands_per_request=max(quiet.commands.values()) / quiet.traffic["quiet"].latencies().answered,
+                rate=busy.traffic["busy"].rate(),
+            )
