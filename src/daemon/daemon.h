@@ -28,6 +28,7 @@ struct DaemonOptions {
   std::filesystem::path mountpoint;
   std::optional<size_t> workers;  // by default, as the machine suggests
   WorkerPool::Use use_of_workers = WorkerPool::Use::when_busy;
+  Duration wait_for_lun{};
   bool has_inherited_mount = false;
   bool is_supervised = false;  // somebody starts the next daemon when this one dies
   std::function<void()> on_ready;

@@ -13,6 +13,7 @@ namespace {
 
 // Short, because a failing array may be back for only a few seconds before it stalls again.
 constexpr Duration first_rejoin_delay = 100ms, longest_rejoin_delay = 1s;
+constexpr Duration first_login_pause = 4s, last_login_pause = 32s;
 constexpr Duration longest_wait_for_a_new_path = 20s;
 
 // The kernel still knows files by their ids on the old volume.
@@ -38,11 +39,27 @@ Rejoiner::Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyK
   }
 }
 
-Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life() {
+// When a site comes up, all its hosts queue for their logins. One that is given up keeps its place
+// there, so the pauses grow, and differ between hosts.
+Task<Result<std::unique_ptr<Device>>> Rejoiner::open_patiently(OpenOptions& options,
+                                                               Duration patience) {
+  const Instant deadline = loop_.now() + patience;
+  for (Duration longest = first_login_pause;; longest = std::min(2 * longest, last_login_pause)) {
+    Result<std::unique_ptr<Device>> device = co_await open_device(loop_, options);
+    if (!failed_with(device, Code::not_ready) || loop_.now() >= deadline || stopping_)
+      co_return device;
+    spdlog::warn("waiting for the array: {}", device.error().message);
+    const Duration pause = longest * int64_t(loop_.random() % 1024) / 1024;
+    co_await stop_requested_.wait_for(std::min(pause, deadline - loop_.now()));
+    if (stopping_) co_return device;
+  }
+}
+
+Task<Result<std::shared_ptr<Rejoiner::Life>>> Rejoiner::begin_life(Duration patience) {
   ATSFS_ASSERT(!joining_ && (!life_ || life_->ended));
   auto life = std::make_shared<Life>();
   life->opened_with = device_options_;
-  CO_ASSIGN(life->device, co_await open_device(loop_, life->opened_with));
+  CO_ASSIGN(life->device, co_await open_patiently(life->opened_with, patience));
   joining_ = life->device.get();
   if (stopping_) stop_rejoining();
   auto volume = co_await Volume::mount(loop_, *life->device, mount_options_);
@@ -76,10 +93,10 @@ Task<Status> Rejoiner::end_life(std::shared_ptr<Life> life, bool give_back) {
   co_return status;
 }
 
-Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files) {
+Task<Status> Rejoiner::join(std::vector<InheritedFile> inherited_files, Duration patience) {
   ATSFS_ASSERT(!life_);
   mount_options_.inherited_files = std::move(inherited_files);
-  auto life = co_await begin_life();
+  auto life = co_await begin_life(patience);
   if (failed_with(life, Cause::no_room_for_a_key) && !stopping_) {
     const bool has_made_room = co_await remove_a_key_of_the_last_boot(loop_, device_options_);
     if (has_made_room) life = co_await begin_life();

@@ -19,7 +19,8 @@ class Rejoiner {
  public:
   Rejoiner(EventLoop& loop, OpenOptions device, MountOptions mount, KeyKind role = KeyKind::host);
 
-  Task<Status> join(std::vector<InheritedFile> inherited_files = {});
+  // For `patience` it tries again if the array does not answer its logins.
+  Task<Status> join(std::vector<InheritedFile> inherited_files = {}, Duration patience = {});
   // Rejoins after every fence. Returns after stop_rejoining(), or fails if it never can rejoin.
   Task<Status> stay_joined(
       std::function<void(Incarnation)> on_fence, std::function<void()> on_rejoin = [] {});
@@ -53,7 +54,8 @@ class Rejoiner {
     bool ended = false;
   };
 
-  Task<Result<std::shared_ptr<Life>>> begin_life();
+  Task<Result<std::shared_ptr<Life>>> begin_life(Duration patience = {});
+  Task<Result<std::unique_ptr<Device>>> open_patiently(OpenOptions& options, Duration patience);
   static Task<Status> end_life(std::shared_ptr<Life> life, bool give_back);
   Task<Status> rejoin();
   bool has_url(const std::string& url) const;

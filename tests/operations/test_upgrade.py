@@ -95,7 +95,7 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
         for guest, host in zip(guests, hosts):
             running.callback(guest.stop)
             guest.run_on(host)
-        assert lab.json("status")["volume"]["features"] == ["dated_sizes", "lone_pages"]
+        assert lab.json("status")["volume"]["features"] == ["dated_sizes", "lone_pages", "advice"]
         assert set(listed("version").values()) == {lab.atsfs("--version").stdout.split()[1]}
         monkeypatch.setenv(*next(iter(AS_NEWER.items())))  # for whatever starts from now on
 

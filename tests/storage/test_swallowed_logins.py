@@ -64,3 +64,21 @@ def test_an_extra_session_goes_on_waiting_for_a_login_that_is_only_slow(cast, mo
         assert guest.has_answered(60)
     assert guest.answer() is None
     host.kill()  # its path is still waiting for a login
+
+
+def test_a_mount_that_waits_for_its_lun_outlasts_logins_that_get_no_answer(cast, monkeypatch):
+    """As in the queue of a whole site that comes up."""
+    class Swallowing(relay.Connection):
+        def __init__(self, client, server):
+            self.client, self.server = client, server
+
+    lab = cast.lab(hosts=0)
+    port = urlsplit(lab.url).port
+    way = cast.enter_context(contextlib.closing(relay.Relay(port)))
+    url = lab.url.replace(f":{port}/", f":{way.port}/")
+    lab.hosts.append(host := Host("h0", url, lab.directory / "h0", ["--wait-for-lun", "5m"]))
+    with monkeypatch.context() as queue:
+        queue.setattr(relay, "Connection", Swallowing)
+        host.start(wait=False)
+        wait_until(lambda: "no answer" in host.log.read_text(), "a login to be given up")
+    host.wait_until_mounted()

@@ -1,0 +1,153 @@
+"""Hosts share a busy array. How well is for `./dev bench`; these show who is held, and that it costs only time."""
+
+import contextlib
+import json
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from history.clients import relay
+from mounted import KiB, MiB
+from processes import wait_until
+from test_limit import Mounted, front_ends
+
+pytestmark = pytest.mark.timeout(180)
+
+PIECE, PIECES = 256 * KiB, 32
+
+
+def content(number):
+    return bytes([number + 1]) * PIECE
+
+
+@contextlib.contextmanager
+def repeating(works):
+    """Yields a function that waits until each work has been done once more."""
+    stop, counts = threading.Event(), [0] * len(works)
+
+    def repeat(index):
+        while not stop.is_set():
+            works[index]()
+            counts[index] += 1
+
+    def wait_for_progress():
+        before = list(counts)
+        wait_until(lambda: any(run.done() for run in runs) or all(map(int.__gt__, counts, before)), "answers")
+
+    with ThreadPoolExecutor(len(works)) as pool:
+        runs = [pool.submit(repeat, index) for index in range(len(works))]
+        try:
+            yield wait_for_progress
+        finally:
+            stop.set()
+        for run in runs:
+            run.result()
+
+
+def flooding(disk):
+    def read(number):
+        assert disk.perform(relay.READ, number * PIECE, PIECE) == content(number)
+
+    return repeating([lambda number=number: read(number) for number in range(PIECES)])
+
+
+@contextlib.contextmanager
+def quiet_guest(lab, host):
+    (host.mount / "quiet").write_bytes(content(0))
+    with Mounted(lab, host.mount / "quiet") as disk:
+
+        def read():
+            assert disk.perform(relay.READ, 0, 4 * KiB) == content(0)[: 4 * KiB]
+            threading.Event().wait(0.05)
+
+        with repeating([read]) as wait_for_progress:
+            yield wait_for_progress
+
+
+def held(host):
+    return host.counters()["held_images"]
+
+
+@pytest.fixture
+def lab(make_lab):
+    lab = make_lab(hosts=2, san_options={"link_rate": "60M"})
+    (lab.hosts[0].mount / "flood").write_bytes(b"".join(map(content, range(PIECES))))
+    return lab
+
+
+@front_ends
+def test_a_flood_is_held_while_another_host_has_a_guest(lab, front_end):
+    here, there = lab.hosts
+    with contextlib.ExitStack() as neighbour, front_end(lab, here.mount / "flood") as disk:
+        neighbour.enter_context(quiet_guest(lab, there))
+        with flooding(disk) as wait_for_progress:
+            wait_until(lambda: held(here), "the flood to be held")
+            wait_for_progress()
+            assert not held(there)
+            wait_until(lambda: "1 image to a fair share" in lab.atsfs("status", here.mount, check=False).stdout, "status")
+            wait_until(lambda: "held to its share" in lab.atsfs("top", here.mount, "--count", "1").stdout, "top")
+            neighbour.close()
+            wait_until(lambda: not held(here), "the flood to be let go")
+            wait_for_progress()
+
+
+def test_the_guests_of_a_stalled_host_hold_nobody(lab):
+    here, there = lab.hosts
+    with Mounted(lab, here.mount / "flood") as disk, quiet_guest(lab, there) as wait_for_the_quiet:
+        with flooding(disk) as wait_for_progress:
+            wait_until(lambda: held(here), "the flood to be held")
+            there.pause()
+            try:
+                wait_until(lambda: not held(here), "the flood to be let go")
+            finally:
+                there.resume()
+            wait_for_progress()
+        wait_for_the_quiet()
+
+
+def test_a_backup_beside_a_held_flood_is_whole(lab):
+    here, there = lab.hosts
+    data = os.urandom(3 * MiB + 12345)
+    (there.mount / "saved").write_bytes(data)
+    lab.atsfs("snapshot", "create", there.mount / "saved@now")
+    with Mounted(lab, here.mount / "flood") as disk, quiet_guest(lab, there), flooding(disk):
+        wait_until(lambda: held(here), "the flood to be held")
+        assert (there.mount / "saved@now").read_bytes() == data
+
+
+def test_a_weight_is_seen_by_every_host_and_a_bad_one_changes_nothing(lab):
+    here, there = (host.mount / "acme" for host in lab.hosts)
+    here.mkdir()
+
+    def weight(*arguments):
+        return json.loads(lab.atsfs("weight", *arguments, "--json").stdout)["weight"]
+
+    assert weight(here) is None
+    assert weight(here, "3") == weight(there) == 3
+    for bad in ("0", "1001", "1.5", "3x", "", "99999999999999999999999"):
+        refusal = lab.atsfs("weight", here, bad, check=False)
+        assert refusal.returncode != 0 and "from 1 to 1000" in refusal.stderr, bad
+    assert lab.atsfs("weight", lab.hosts[0].mount / "flood", "2", check=False).returncode != 0
+    assert weight(there) == 3
+    assert weight(there, "off") is None and weight(here) is None
+
+
+@pytest.mark.parametrize("change", ["limit", "move"])
+def test_a_busy_image_hears_of_a_change_on_another_host(lab, change):
+    """It has been in use for so long that its host has stopped reading its limit."""
+    here, there = lab.hosts
+    (here.mount / "limited").mkdir()
+    lab.atsfs("limit", here.mount / "limited", "--iops", "7")
+
+    def caps():
+        return [image["caps"] for image in there.call("activity")["images"]]
+
+    with quiet_guest(lab, there) as wait_for_progress:
+        for _ in range(120):
+            wait_for_progress()
+        if change == "limit":
+            lab.atsfs("limit", here.mount / "quiet", "--iops", "7")
+        else:
+            (here.mount / "quiet").rename(here.mount / "limited" / "quiet")
+        wait_until(lambda: "iops=7 bandwidth=0" in caps(), "the new limit", 60)
