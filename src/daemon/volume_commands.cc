@@ -114,6 +114,7 @@ void add_volume_commands(Daemon& daemon) {
   add_snapshot_commands(daemon);
   add_backup_commands(daemon);
   daemon.add_command("limit", std::bind_front(&CapWatch::limit, &daemon.cap_watch()));
+  daemon.add_command("total-limit", std::bind_front(&CapWatch::total_limit, &daemon.cap_watch()));
   daemon.add_command("weight", std::bind_front(&CapWatch::weight, &daemon.cap_watch()));
   daemon.add_command("quota", std::bind_front(&CapWatch::quota, &daemon.cap_watch()));
   daemon.add_command("protect", std::bind_front(protect, &daemon));

@@ -25,16 +25,21 @@ Caps with_request(Caps caps, const Json& request) {
           field<uint64_t>(request, "bandwidth").value_or(caps.bytes)};
 }
 
-Task<Status> store(Volume& volume, FileId file, const Json& request, Caps& caps) {
+Task<Status> store(Volume& volume, FileId file, const char* xattr, const Json& request, Caps& caps) {
   auto edit = [&](const std::string& text) {
     caps = with_request(decode_caps(text), request);
     return caps ? std::optional(encode_caps(caps)) : std::nullopt;
   };
-  const Status stored = co_await volume.edit_xattr(file, caps_xattr, edit);
+  const Status stored = co_await volume.edit_xattr(file, xattr, edit);
   if (!failed_with(stored, Code::no_space)) co_return stored;
   co_return fail(Code::no_space,
                  "the image's extended attributes leave no room for its limit; see them with "
                  "`getfattr -d`, and remove the largest");
+}
+
+Status require_advice(const Volume& volume) {
+  if (volume.features().has(Feature::advice)) return ok();
+  return fail(Code::unsupported, "this needs a newer format; run 'atsfs upgrade' first");
 }
 
 // Zero removes it.
@@ -133,6 +138,13 @@ Task<> CapWatch::learn_quotas(FileId file) {
   co_await inherit(file, inherited);
 }
 
+// A directory that cannot be read lifts no limit.
+void CapWatch::join_tenant(Limiter& limiter, const Inherited& inherited) {
+  limiter.tenant = inherited.tenant;
+  if (inherited.is_whole || inherited.total.caps)
+    limiter.set_total(total_limits_.limiter_of(inherited.total));
+}
+
 Task<> CapWatch::learn(FileId file) {
   const std::shared_ptr<Activity::Meter> meter = host_.activity().meter(file);
   Limiter& limiter = meter->limiter;
@@ -148,9 +160,9 @@ Task<> CapWatch::learn(FileId file) {
   const bool is_latest = limiter.changes() == changes;
   if (own && is_latest && (inherited || *own))
     limiter.set(with_inherited(*own, inherited ? inherited->caps : limiter.caps()));
-  if (inherited) limiter.tenant = inherited->tenant;
+  if (inherited && is_latest) join_tenant(limiter, *inherited);
   readings_[file] = {began, own && is_latest && inherited && inherited->is_whole};
-  if (limiter.caps() && !stopping_) lately_capped_[file] = meter;
+  if (limiter.has_limits() && !stopping_) lately_capped_[file] = meter;
 }
 
 void CapWatch::begin_learning(FileId file) {
@@ -177,6 +189,7 @@ Task<> CapWatch::learn_of_new(FileId file, FileId directory, bool has_a_name) {
   std::optional<Inherited> inherited;
   co_await inherit(file, inherited);
   if (inherited && inherited->caps) meter->limiter.set(inherited->caps);
+  if (inherited) join_tenant(meter->limiter, *inherited);
 }
 
 Task<Status> CapWatch::check_room_in(FileId directory, uint64_t blocks) {
@@ -204,7 +217,7 @@ Task<Result<Json>> CapWatch::limit(Json request) {
   CO_ASSIGN(const Caps before, co_await read_caps(*volume, file));
   Caps caps = with_request(before, request);
   if (caps != before) {
-    CO_TRY(co_await store(*volume, file, request, caps));
+    CO_TRY(co_await store(*volume, file, caps_xattr, request, caps));
     const Result<std::string> path = co_await volume->path_of(file);
     spdlog::info("the limit of {} (inode {}) is now: {}", path.value_or("a file"), inode,
                  describe_caps(caps));
@@ -220,6 +233,20 @@ Task<Result<Json>> CapWatch::limit(Json request) {
   co_return Json{{"iops", caps.requests}, {"bandwidth", caps.bytes}};
 }
 
+Task<Result<Json>> CapWatch::total_limit(Json request) {
+  CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
+  const FileId directory = FileId::from_inode_number(inode);
+  const std::shared_ptr<Volume> volume = host_.volume();
+  CO_ASSIGN(const Caps before, co_await read_caps(*volume, directory, total_limit_xattr));
+  Caps caps = with_request(before, request);
+  if (caps != before) {
+    if (caps) CO_TRY(require_advice(*volume));
+    CO_TRY(co_await store(*volume, directory, total_limit_xattr, request, caps));
+    co_await learn_of_a_directorys_change();
+  }
+  co_return Json{{"iops", caps.requests}, {"bandwidth", caps.bytes}};
+}
+
 Task<Result<Json>> CapWatch::weight(Json request) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
   const FileId directory = FileId::from_inode_number(inode);
@@ -227,8 +254,7 @@ Task<Result<Json>> CapWatch::weight(Json request) {
   if (request.contains("weight")) {
     CO_ASSIGN(const uint64_t wanted, field<uint64_t>(request, "weight"));
     if (wanted > max_weight) co_return fail(Code::invalid, "a weight is at most {}", max_weight);
-    if (wanted != 0 && !volume->features().has(Feature::advice))
-      co_return fail(Code::unsupported, "weights need a newer format; run 'atsfs upgrade' first");
+    if (wanted != 0) CO_TRY(require_advice(*volume));
     CO_TRY(co_await store_number(*volume, directory, weight_xattr, wanted));
     co_await learn_of_a_directorys_change();
   }

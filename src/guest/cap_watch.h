@@ -26,13 +26,15 @@ class CapWatch {
   Task<> finish_learning(FileId file);
   Task<> learn_of_new(FileId file, FileId directory, bool has_a_name);
   Quotas& quotas() { return quotas_; }
+  TotalLimits& total_limits() { return total_limits_; }
   // Whether the quotas leave room for a new file of so many blocks. It always counts.
   Task<Status> check_room_in(FileId directory, uint64_t blocks);
   // The control socket's command. It changes the caps that are named, and answers with both.
   Task<Result<Json>> limit(Json request);
   // Likewise for a directory's quota. It answers with that, and with what is used.
   Task<Result<Json>> quota(Json request);
-  // Likewise for a directory's weight.
+  // Likewise for a directory's total limit, and for its weight.
+  Task<Result<Json>> total_limit(Json request);
   Task<Result<Json>> weight(Json request);
 
  private:
@@ -41,12 +43,14 @@ class CapWatch {
   Task<> learn_and_tell(FileId file);
   Task<> learn_of_a_directorys_change();
   Task<> inherit(FileId file, std::optional<Inherited>& found);
+  void join_tenant(Limiter& limiter, const Inherited& inherited);
   void listen_for_changes();
   bool needs_reading(FileId file, Instant now) const;
 
   Host& host_;
   DirectoryPolicies policies_;
   Quotas quotas_;
+  TotalLimits total_limits_;
   std::map<FileId, FileId> made_in_;  // of open files that were made with no name
   struct Use {
     uint64_t requests = 0;

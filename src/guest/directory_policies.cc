@@ -48,8 +48,8 @@ Task<Error> unreadable_quota(Volume& volume, FileId directory) {
 
 }  // namespace
 
-Task<Result<Caps>> read_caps(Volume& volume, FileId file) {
-  CO_ASSIGN(const std::string text, co_await xattr_or_nothing(volume, file, caps_xattr));
+Task<Result<Caps>> read_caps(Volume& volume, FileId file, const char* xattr) {
+  CO_ASSIGN(const std::string text, co_await xattr_or_nothing(volume, file, xattr));
   co_return decode_caps(text);
 }
 
@@ -110,6 +110,7 @@ Task<Result<DirectoryPolicies::Directory>> DirectoryPolicies::read(Volume& volum
   reads.spawn(read_into(found.caps, found.is_whole, read_caps(volume, directory)));
   reads.spawn(read_into(found.quota, found.is_whole, read_quota(volume, directory)));
   reads.spawn(read_into(found.weight, found.is_whole, read_weight(volume, directory)));
+  reads.spawn(read_into(found.total, found.is_whole, read_caps(volume, directory, total_limit_xattr)));
   CO_TRY(co_await reads.join());
   const bool is_news = found.quota != 0 && (marks_ & mark_of_the_roots_quota) == 0;
   if (directory == root_directory && (is_news || !found.is_whole))
@@ -138,6 +139,7 @@ Task<Result<Inherited>> DirectoryPolicies::within(Volume& volume, FileId next) {
       inherited.doubt = co_await unreadable_quota(volume, next);
     inherited.caps = with_inherited(inherited.caps, directory.caps);
     if (inherited.tenant.weight == 0) inherited.tenant = {uint16_t(next.index.value), directory.weight};
+    if (!inherited.total.caps) inherited.total = {next, directory.total};
     if (directory.quota != 0) inherited.quotas.push_back({next, directory.quota});
     if (next == root_directory) break;
     next = directory.parent;

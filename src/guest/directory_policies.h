@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
+#include "guest/total_limits.h"
 #include "layout/caps.h"
-#include "share/guest_rule.h"
 #include "volume/volume.h"
 
 namespace atsfs {
@@ -18,13 +18,14 @@ struct Quota {
 struct Inherited {
   Caps caps;  // each from the nearest directory that has one
   Tenant tenant;  // the nearest that has a weight
+  TotalLimit total;  // likewise
   std::vector<Quota> quotas;
   bool is_whole = true;        // or else a damaged directory may have more
   std::optional<Error> doubt;  // if that directory may be a tenant's: why nothing may grow
 };
 
 // What a file or a directory has of its own. 0 is none.
-Task<Result<Caps>> read_caps(Volume& volume, FileId file);
+Task<Result<Caps>> read_caps(Volume& volume, FileId file, const char* xattr = caps_xattr);
 Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory);
 Task<Result<uint32_t>> read_weight(Volume& volume, FileId directory);
 
@@ -44,7 +45,7 @@ class DirectoryPolicies {
   struct Directory {
     Instant read_at;
     FileId parent;
-    Caps caps;
+    Caps caps, total;
     uint64_t quota = 0;
     uint32_t weight = 0;
     bool is_whole = true;

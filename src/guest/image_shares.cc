@@ -38,7 +38,9 @@ void ImageShares::look(Duration elapsed) {
     images.push_back({file.inode_number(), limiter.tenant, traffic.requests, traffic.bytes,
                       traffic.time, &limiter.brake});
   }
-  host_.volume()->scheduler().look_at_guests(elapsed, images, line_);
+  Scheduler& scheduler = host_.volume()->scheduler();
+  host_.cap_watch().total_limits().look(host_.loop().now(), elapsed, scheduler);
+  scheduler.look_at_guests(elapsed, images, line_);
 }
 
 }  // namespace atsfs

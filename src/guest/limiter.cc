@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/assert.h"
+
 namespace atsfs {
 namespace {
 
@@ -27,7 +29,28 @@ void Limiter::set(Caps caps) {
   caps_ = caps;
   requests_paid_at_ = bytes_paid_at_ = Instant::min();
   ++changes_;
-  is_capped_ = bool(caps);
+  is_capped_ = caps || total_;
+}
+
+void Limiter::adjust(Caps caps) {
+  std::scoped_lock lock(mutex_);
+  ATSFS_ASSERT(caps && caps_);
+  caps_ = caps;
+}
+
+void Limiter::set_total(std::shared_ptr<Limiter> total) {
+  std::scoped_lock lock(mutex_);
+  if (total == total_) return;
+  total_ = std::move(total);
+  total_paid_at_ = Instant::min();
+  ++changes_;
+  is_capped_ = caps_ || total_;
+}
+
+Limiter::Charges Limiter::take_charges(Instant now) {
+  std::scoped_lock lock(mutex_);
+  const Charges charges = std::exchange(charges_, {});
+  return {charges.requests, charges.bytes, requests_paid_at_ > now, bytes_paid_at_ > now};
 }
 
 Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
@@ -35,18 +58,20 @@ Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
   count_time_in_debt(now);
   requests_paid_at_ = std::max(requests_paid_at_, now - burst) + price(1, caps_.requests);
   bytes_paid_at_ = std::max(bytes_paid_at_, now - burst) + price(bytes, caps_.bytes);
-  return {std::max(requests_paid_at_, bytes_paid_at_), changes_, brake.charge(now, bytes)};
+  ++charges_.requests, charges_.bytes += bytes;
+  if (total_) total_paid_at_ = total_->charge(now, bytes).paid_at;
+  return {paid_at(), changes_, brake.charge(now, bytes)};
 }
 
 Limiter::Debt Limiter::whole_debt() const {
   std::scoped_lock lock(mutex_);
-  return {std::max(requests_paid_at_, bytes_paid_at_), changes_, brake.last_place()};
+  const Instant of_all = total_ ? total_->whole_debt().paid_at : Instant::min();
+  return {std::max(paid_at(), of_all), changes_, brake.last_place()};
 }
 
 void Limiter::count_time_in_debt(Instant now) {
   if (now <= counted_until_) return;  // another thread's clock was read later
-  const Instant paid_at = std::max(requests_paid_at_, bytes_paid_at_);
-  time_in_debt_ += std::clamp(paid_at, counted_until_, now) - counted_until_;
+  time_in_debt_ += std::clamp(paid_at(), counted_until_, now) - counted_until_;
   counted_until_ = now;
 }
 

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 
 #include "base/runtime.h"
@@ -37,6 +38,10 @@ class Limiter {
   bool is_capped() const { return is_capped_.load(std::memory_order_relaxed) || brake.is_on(); }
   Caps caps() const;
   void set(Caps caps);
+  void adjust(Caps caps);  // as set(), but the debts stay, and some cap must too
+  // Each request is then also charged to `total`, which other images share. Null ends that.
+  void set_total(std::shared_ptr<Limiter> total);
+  bool has_limits() const { return is_capped_; }  // of either kind
   uint64_t changes() const { return changes_; }
 
   Debt charge(Instant now, uint64_t bytes);  // for one request
@@ -45,6 +50,12 @@ class Limiter {
   Duration time_in_debt(Instant now);
   // Zero once it is paid.
   Duration next_wait(Debt debt, Instant now) const;
+
+  struct Charges {
+    uint64_t requests = 0, bytes = 0;
+    bool owes_for_requests = false, owes_for_bytes = false;  // now
+  };
+  Charges take_charges(Instant now);  // since the last call
 
   // The rest is the core's, but for the Brake.
   struct Traffic {
@@ -61,12 +72,16 @@ class Limiter {
   Duration time_held{};  // in all
 
  private:
+  Instant paid_at() const { return std::max({requests_paid_at_, bytes_paid_at_, total_paid_at_}); }
   void count_time_in_debt(Instant now);
 
   std::atomic<bool> is_capped_ = false;
   std::atomic<uint64_t> changes_ = 0;
   mutable std::mutex mutex_;
   Caps caps_;
+  std::shared_ptr<Limiter> total_;
+  Charges charges_;
+  Instant total_paid_at_ = Instant::min();
   Instant requests_paid_at_ = Instant::min(), bytes_paid_at_ = Instant::min();
   Instant counted_until_;
   Duration time_in_debt_{};

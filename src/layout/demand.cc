@@ -14,7 +14,7 @@ Fixed Fixed::of(double number) {
 }
 
 std::vector<uint8_t> encode_demand(const Demand& demand) {
-  ATSFS_ASSERT(demand.tenants.size() <= max_tenants_in_a_demand);
+  ATSFS_ASSERT(std::max(demand.tenants.size(), demand.limits.size()) <= max_tenants_in_a_demand);
   std::vector<uint8_t> advice(max_advice_bytes);
   Encoder encoder(advice);
   encoder(demand);

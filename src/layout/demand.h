@@ -12,7 +12,7 @@ namespace atsfs {
 
 // A slot's wanted regions make way for its advice. This much leaves room for 16 of them.
 inline constexpr size_t max_advice_bytes = 128;
-inline constexpr size_t max_tenants_in_a_demand = 16;
+inline constexpr size_t max_tenants_in_a_demand = 10;  // in each of its lists
 
 // A number with twelve bits after the point. It saturates, and only zero becomes zero.
 struct Fixed {
@@ -30,7 +30,16 @@ struct BusyTenant {
   bool operator==(const BusyTenant&) const = default;
 };
 
-// share/scheduler.h explains the units.
+// The parts of a directory's total limit that a host uses. It says `whole_limit` if it wants more.
+inline constexpr uint16_t whole_limit = UINT16_MAX;
+struct LimitUse {
+  uint16_t directory = 0;
+  uint16_t requests = 0, bytes = 0;
+
+  bool operator==(const LimitUse&) const = default;
+};
+
+// share/cost.h explains the units.
 struct Demand {
   uint32_t policy_changes = 0;  // it has changed so many limits, quotas, weights or directories
   bool has_guests = false;      // that have lately made a request
@@ -39,11 +48,12 @@ struct Demand {
   Fixed weight;                 // of the images that it holds
   Fixed chore_window;           // that it proposes for each host; 0 if its chores need none
   std::vector<BusyTenant> tenants;
+  std::vector<LimitUse> limits;
 
   bool operator==(const Demand&) const = default;
   static void fields(auto& codec, auto& self) {
     codec(self.policy_changes, self.has_guests, self.top_rate, self.level, self.weight,
-          self.chore_window, self.tenants);
+          self.chore_window, self.tenants, self.limits);
   }
 };
 

@@ -5,6 +5,7 @@
 namespace atsfs {
 
 inline constexpr const char* quota_xattr = "trusted.atsfs.quota";  // bytes, in decimal
+inline constexpr const char* total_limit_xattr = "trusted.atsfs.total_limit";  // as caps are
 inline constexpr const char* weight_xattr = "trusted.atsfs.weight";  // in decimal
 inline constexpr unsigned max_weight = 1000;
 // The root directory has this before any directory has a policy. Until then no host looks for one.

@@ -39,6 +39,13 @@ void Scheduler::announce_a_change_of_policy() {
   publish();
 }
 
+void Scheduler::tell_of_limits(std::vector<LimitUse> uses) {
+  std::ranges::sort(uses, std::greater(),
+                    [](const LimitUse& use) { return std::max(use.requests, use.bytes); });
+  uses.resize(std::min(uses.size(), max_tenants_in_a_demand));
+  demand_.limits = std::move(uses);
+}
+
 void Scheduler::note_heartbeat(Duration took) {
   const FleetDemand fleet = commons_.fleet();
   const bool are_chores_light =

@@ -30,6 +30,9 @@ class Scheduler {
   // Once in each `look_interval`. Until the first, this host is taken to have guests.
   void look_at_guests(Duration elapsed, std::span<const ImageUse> images, HostLine& line);
   void announce_a_change_of_policy();
+  FleetDemand fleet() const { return commons_.fleet(); }
+  // From the next look on. Only the largest uses fit in the slot.
+  void tell_of_limits(std::vector<LimitUse> uses);
 
  private:
   void begin_chores();

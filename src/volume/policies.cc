@@ -52,7 +52,8 @@ Task<Result<uint8_t>> add_policy_marks(HostSession& session, uint8_t marks) {
 }
 
 bool is_a_policy(std::string_view xattr) {
-  return xattr == quota_xattr || xattr == caps_xattr || xattr == weight_xattr;
+  return xattr == quota_xattr || xattr == caps_xattr || xattr == weight_xattr ||
+         xattr == total_limit_xattr;
 }
 
 Task<Status> announce_policy(HostSession& session, FileAttributes& attributes, FileId file,

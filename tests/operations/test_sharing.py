@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -59,7 +60,7 @@ def quiet_guest(lab, host):
 
         def read():
             assert disk.perform(relay.READ, 0, 4 * KiB) == content(0)[: 4 * KiB]
-            threading.Event().wait(0.05)
+            time.sleep(0.05)
 
         with repeating([read]) as wait_for_progress:
             yield wait_for_progress
@@ -151,3 +152,36 @@ def test_a_busy_image_hears_of_a_change_on_another_host(lab, change):
         else:
             (here.mount / "quiet").rename(here.mount / "limited" / "quiet")
         wait_until(lambda: "iops=7 bandwidth=0" in caps(), "the new limit", 60)
+
+
+def test_a_total_limit_holds_the_images_of_all_hosts_together(lab):
+    """The rate is only checked from above. Hosts that did not divide it would have twice as much."""
+    limit, seconds = 200, 4
+    tenant = lab.hosts[0].mount / "acme"
+    tenant.mkdir()
+    assert lab.json("limit", tenant, "--total", "--iops", str(limit))["iops"] == limit
+    assert lab.json("limit", tenant)["iops"] is None
+    assert lab.atsfs("limit", lab.hosts[0].mount / "flood", "--total", "--iops", "5", check=False).returncode != 0
+    answers = []
+
+    def read(disk):
+        assert disk.perform(relay.READ, 0, 4 * KiB) == content(0)[: 4 * KiB]
+        answers.append(disk)
+
+    def keeps_to_the_limit():
+        began, before = time.monotonic(), len(answers)
+        time.sleep(seconds)
+        return len(answers) - before <= 1.15 * limit * (time.monotonic() - began)
+
+    with contextlib.ExitStack() as stack:
+        disks = []
+        for number, host in enumerate(2 * lab.hosts):
+            (image := host.mount / "acme" / str(number)).write_bytes(content(0))
+            disks.append(stack.enter_context(Mounted(lab, image)))
+        with repeating([lambda disk=disk: read(disk) for disk in disks]) as wait_for_progress:
+            wait_until(keeps_to_the_limit, "the hosts to divide the limit", 60)
+            wait_for_progress()
+            lab.atsfs("limit", tenant, "--total", "--iops", "1")
+            lab.atsfs("limit", tenant, "--total", "--iops", "off")
+            wanted = len(answers) + 2000
+            wait_until(lambda: len(answers) > wanted, "the limit to be lifted", 120)

@@ -16,7 +16,7 @@ using Cap = std::optional<uint64_t>;  // nothing leaves it as it is
 struct Options {
   std::string image;
   Cap requests, bytes;
-  bool json = false;
+  bool is_total = false, json = false;
 };
 
 Result<Cap> parse_requests(std::string_view text) {
@@ -37,8 +37,9 @@ Result<Cap> parse_bytes(std::string_view text) {
 
 Result<int> run(const Options& options) {
   const Result<uint64_t> directory = directory_at(options.image);
+  if (options.is_total) TRY(directory);
   ASSIGN(const uint64_t inode, directory ? directory : image_at(options.image));
-  Json request{{"command", "limit"}, {"inode", inode}, {"is_directory", directory.has_value()}};
+  Json request{{"command", options.is_total ? "total-limit" : "limit"}, {"inode", inode}, {"is_directory", directory.has_value()}};
   Json settings;
   if (options.requests) settings["iops"] = *options.requests;
   if (options.bytes) settings["bandwidth"] = *options.bytes;
@@ -49,10 +50,10 @@ Result<int> run(const Options& options) {
   if (options.json) {
     print_json(caps_to_json(caps));
   } else if (caps) {
-    say("{}{} is limited to {}.\n", directory ? "Each file in " : "", options.image,
-        describe_caps(caps));
+    const char* subject = options.is_total ? "The total of " : directory ? "Each file in " : "";
+    say("{}{} is limited to {}.\n", subject, options.image, describe_caps(caps));
   } else {
-    say("{} has no limit.\n", options.image);
+    say("{} has no {}limit.\n", options.image, options.is_total ? "total " : "");
   }
   return 0;
 }
@@ -66,9 +67,12 @@ Action define(CLI::App& app) {
       ->type_name("N");
   add_parsed(app, "--bandwidth", options->bytes, parse_bytes, "Bytes a second, or 0 or off")
       ->type_name("SIZE");
+  app.add_flag("--total", options->is_total,
+               "For all files beneath a directory together, on all hosts");
   app.add_flag("--json", options->json, "Print the limits as JSON");
   add_examples(app, {"atsfs limit /srv/vms/web.raw --iops 2000 --bandwidth 100M",
-                     "atsfs limit /srv/vms/web.raw --iops off", "atsfs limit /srv/vms/web.raw"});
+                     "atsfs limit /srv/vms/web.raw --iops off", "atsfs limit /srv/vms/web.raw",
+                     "atsfs limit /srv/vms/acme --total --iops 20000"});
   return [options] { return run(*options); };
 }
 

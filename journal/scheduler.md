@@ -1,0 +1,64 @@
+# One scheduler for the array
+
+## The problem
+
+Nothing controlled I/O between hosts. We measured 12 hosts on a tenth of the target's array: 10,000 commands and 300 MiB a second, at 1 ms.
+While 16 disks on two hosts wrote 1 MiB at a time, quiet guests on the other ten had a p99 of 116 ms, or 46 times their calm. A night of backups, deletions, flattening and trims gave 42 times.
+`FairShare` divides only one host's queue, and `WindowRule` aims at a queue of 333 ms, which protects only heartbeats. Freeing had seven steps for all hosts, whatever a step moved, and `send` had no pace.
+
+The delay is what is in flight, divided by the array's rate. So the limit is a queue of about one command, and the cure is to keep less in flight.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Each host finds a level of its own, from its own delays | Tried before this work. It cut the p99 beside large writes to 18 ms, but beside small reads it throttled the quiet guests to a median of 1 to 3 s. A quiet guest under a long queue has as much in flight as a flood, so it must be told apart by its rate, and against other hosts' images. |
+| The hosts agree on a **rate** | Not built. The delay is nil up to the array's capacity, and then grows without bound. The slots are up to two seconds old, so an excess of 2% would be a queue of 40 ms. |
+| The hosts agree on a **window** | Chosen. At a full array the delay is proportional to the window. So `window * target / delay` is right however late it is read, and an excess of 2% costs 2% of the delay. |
+| A class on every command, and one queue in the device | Not built. A chore that waits between two of its commands keeps a guest's pages locked, and a checkpoint must never wait. Guests wait before their requests begin, and chores between their steps, so the data path carries nothing new. |
+| Take the delay from guests' own requests | Not built. Holes, first writes and a flood's own queue on its host all change it. |
+| Take it from small reads of one sector | Chosen. Only a host that may be flooding sends them. **An array that answers them from its cache hides a queue at its disks,** and then nobody is held. Only real arrays can show how much that matters. |
+| A second sector for each slot | Not needed. The list of wanted regions is a hint, and now takes what the advice leaves. Advice is a counted string whose later fields old readers ignore, so those need no feature bit. |
+
+## The rule
+
+A request costs 1, and 1 more for each 32 KiB. Five times a second each host looks at its images.
+
+1. The target for guests is 1.5 times the usual delay, and 2 ms more. For chores it is 1.25 times, and 0.4 ms.
+2. A host suspects a flood if it uses over 500 a second, another host has guests, and one of its images is slow and near the busiest of the fleet. It beats early, and begins to probe.
+3. After three slow probes it reads the slots again, and holds those images to what they would have in flight at the target.
+4. From then on it proposes the level times the target over the delay. Each host takes the mean of the proposals, by weight, and holds any slow image that uses more.
+5. If the window has been halved and the delay has not fallen by a fifth, cuts stop. After 1.5 s the window is restored, and that delay counts as usual. It fades by 2% a second.
+6. Chores do the same with a window for each host. Together they always have 7, which for freeing is the old pace.
+
+A window can be far smaller than a request, so it is kept by spacing the requests: see `share/brake.h`.
+
+## In the model
+
+`share/test_fleet.h` runs the real scheduler in virtual time, on an array of three queues, with 12 and with 120 hosts. Its calm has no noise: 1.4 ms at 12 hosts, and 1.1 at 120.
+These are quiet guests' p99 in ms, and the array's use, at 1 ms. Each row adds one change to the row above.
+
+| | 4 KiB floods, 12 hosts | 1 MiB, 12 hosts | 1 MiB, 120 hosts |
+|---|---|---|---|
+| Each request is priced when it starts, by its image's latest latency | 6.8 to 7.7; 100% | 12; 60% | 24; 80% |
+| One line for the host, which moves at the latest latency | 5.2; 100% | 11 to 20; 50 to 76% | 11; 94% |
+| Each image has a turn to spare | 5.2; 100% | 6.0 to 6.7; 78 to 82% | 4.0; 100% |
+
+- A price that is fixed at the start acts eight requests later, or 50 ms, on a queue that moves in 4 ms. It swung. A place in a line is a debt in cost, and not in time, so news of a slow answer acts at once.
+- Images that were held at one moment each waited out their own share, and so started together ever after. The host's line never got to space them.
+- Weights of 1 and 3 gave 4.07 at 120 hosts and 5 ms. Once most floods were held, the rest saw a delay just under the target, and never were. Now any slow image above a known level is held, which gives 2.99 to 3.02.
+- After an array had been slow for a minute, the p99 stayed at 12 ms. The usual delay had crept up to a flood's own queue. It no longer rises while an excess is being accepted.
+- A flooding host that had been paused let its images go, and its peers took the new flood for another LUN's. The p99 was 23 ms for half a minute. A look that is late now measures nothing.
+- The least of single probes was too low a usual delay where latencies vary, so chores grew slowly. It is now the least of their averages, and chores grow by up to 2.5 times while they see no queue. At 120 hosts and 5 ms they still need over ten seconds.
+- On an array that slows to 40 ms by itself, a flood keeps 94% of its rate. **Beside another LUN's flood it keeps only 40 to 66%** of what it would get with no scheduler, since part of that queue is its own. We had hoped for half, and the test asks for a third.
+- A quiet image was held for a moment in 2 of about 100 runs, as the first queue drained in a burst. So the tests ask that none is held once the shares have settled.
+
+## Limits and their changes
+
+Every active image was read each two seconds, for a new limit. A host now counts its changes of limits, quotas, weights and directories in its slot. Peers read again when any count or incarnation moves, which covers a host that died before it could tell. They also read every two minutes.
+
+A directory's total limit has one bucket on each host. Each host tells what part it uses, or that it wants more, and all divide it alike. Hosts that begin together each take all of it until they have heard.
+
+## What keeps its own pace
+
+Zeroing does. The pool's is a guest's own need. The reserve's competes for the array's zeroing, where a read sees no queue.
