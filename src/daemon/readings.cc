@@ -24,8 +24,9 @@ std::vector<Reading> take_readings(const Rejoiner& rejoiner, Activity& activity)
   for (ThreadId worker{1}; worker.value <= rejoiner.device().workers(); ++worker) {
     worker_sessions += volume->can_use(worker);
   }
-  const auto held_images = std::ranges::count_if(
-      activity.meters(), [](const auto& each) { return each.second.lock()->limiter.brake.is_on(); });
+  const auto held_images = std::ranges::count_if(activity.meters(), [](const auto& each) {
+    return each.second.lock()->limiter.brake.is_on();
+  });
   return {
       total("first_writes", counters.first_writes, "Writes into a block that was not mapped"),
       total("pool_waits", counters.pool_waits, "First writes that waited for a zeroed block"),

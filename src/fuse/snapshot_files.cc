@@ -172,7 +172,8 @@ class SnapshotRequest {
     BufferPool::Buffer memory(filesystem_.read_buffers, party_.key(), wanted.bytes);
     const iovec into = co_await memory.take();
     const uint64_t opening = body<fuse_read_in>().fh;
-    const bool is_a_guests = filesystem_.snapshot_holds.has(opening) && !nodes_.copiers.contains(opening);
+    const bool is_a_guests =
+        filesystem_.snapshot_holds.has(opening) && !nodes_.copiers.contains(opening);
     CO_ASSIGN(const uint64_t length,
               co_await (is_a_guests ? reader->snapshot.read(wanted.offset, {&into, 1})
                                     : read_as_a_chore(*reader, wanted.offset, into)));

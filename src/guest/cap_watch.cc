@@ -25,7 +25,8 @@ Caps with_request(Caps caps, const Json& request) {
           field<uint64_t>(request, "bandwidth").value_or(caps.bytes)};
 }
 
-Task<Status> store(Volume& volume, FileId file, const char* xattr, const Json& request, Caps& caps) {
+Task<Status> store(Volume& volume, FileId file, const char* xattr, const Json& request,
+                   Caps& caps) {
   auto edit = [&](const std::string& text) {
     caps = with_request(decode_caps(text), request);
     return caps ? std::optional(encode_caps(caps)) : std::nullopt;

@@ -110,7 +110,8 @@ Task<Result<DirectoryPolicies::Directory>> DirectoryPolicies::read(Volume& volum
   reads.spawn(read_into(found.caps, found.is_whole, read_caps(volume, directory)));
   reads.spawn(read_into(found.quota, found.is_whole, read_quota(volume, directory)));
   reads.spawn(read_into(found.weight, found.is_whole, read_weight(volume, directory)));
-  reads.spawn(read_into(found.total, found.is_whole, read_caps(volume, directory, total_limit_xattr)));
+  reads.spawn(
+      read_into(found.total, found.is_whole, read_caps(volume, directory, total_limit_xattr)));
   CO_TRY(co_await reads.join());
   const bool is_news = found.quota != 0 && (marks_ & mark_of_the_roots_quota) == 0;
   if (directory == root_directory && (is_news || !found.is_whole))
@@ -138,7 +139,8 @@ Task<Result<Inherited>> DirectoryPolicies::within(Volume& volume, FileId next) {
     if (!directory.is_whole && may_have_one)
       inherited.doubt = co_await unreadable_quota(volume, next);
     inherited.caps = with_inherited(inherited.caps, directory.caps);
-    if (inherited.tenant.weight == 0) inherited.tenant = {uint16_t(next.index.value), directory.weight};
+    if (inherited.tenant.weight == 0)
+      inherited.tenant = {uint16_t(next.index.value), directory.weight};
     if (!inherited.total.caps) inherited.total = {next, directory.total};
     if (directory.quota != 0) inherited.quotas.push_back({next, directory.quota});
     if (next == root_directory) break;

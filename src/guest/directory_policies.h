@@ -16,8 +16,8 @@ struct Quota {
 };
 
 struct Inherited {
-  Caps caps;  // each from the nearest directory that has one
-  Tenant tenant;  // the nearest that has a weight
+  Caps caps;         // each from the nearest directory that has one
+  Tenant tenant;     // the nearest that has a weight
   TotalLimit total;  // likewise
   std::vector<Quota> quotas;
   bool is_whole = true;        // or else a damaged directory may have more

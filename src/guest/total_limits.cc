@@ -38,12 +38,11 @@ void TotalLimits::look(Instant now, Duration elapsed, Scheduler& scheduler) {
   std::vector<LimitUse> uses;
   for (auto& [directory, account] : accounts_) {
     const Limiter::Charges charges = account.limiter->take_charges(now);
-    const LimitUse use{
-        uint16_t(directory.index.value),
-        account.requests.note(now, double(charges.requests) / seconds, account.caps.requests,
-                              charges.owes_for_requests),
-        account.bytes.note(now, double(charges.bytes) / seconds, account.caps.bytes,
-                           charges.owes_for_bytes)};
+    const LimitUse use{uint16_t(directory.index.value),
+                       account.requests.note(now, double(charges.requests) / seconds,
+                                             account.caps.requests, charges.owes_for_requests),
+                       account.bytes.note(now, double(charges.bytes) / seconds, account.caps.bytes,
+                                          charges.owes_for_bytes)};
     if (use.requests > 0 || use.bytes > 0) uses.push_back(use);
     account.limiter->adjust(
         {part_of(account.caps.requests, fleet.part_of_limit(use.directory, &LimitUse::requests)),

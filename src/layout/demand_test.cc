@@ -8,7 +8,12 @@ namespace atsfs {
 namespace {
 
 Demand fullest_demand() {
-  return {1, true, 2, Fixed::of(0.5), Fixed::of(3), Fixed::of(1e-9),
+  return {1,
+          true,
+          2,
+          Fixed::of(0.5),
+          Fixed::of(3),
+          Fixed::of(1e-9),
           std::vector<BusyTenant>(max_tenants_in_a_demand, {4, 5}),
           std::vector<LimitUse>(max_tenants_in_a_demand, {6, 7, whole_limit})};
 }

@@ -86,8 +86,10 @@ void Brake::note_answer(Duration took) {
   const double seconds =
       std::clamp(in_seconds(took), 1e-6, longest_answer_in_targets * line.target_);
   latency_ += (seconds - latency_) / 4;
-  const double silence = in_seconds(line.advanced_at_ - std::exchange(line.answered_at_, line.advanced_at_));
-  line.latency_ += (seconds - line.latency_) * load() * std::clamp(silence / line.target_, 0.25, 0.75);
+  const double silence =
+      in_seconds(line.advanced_at_ - std::exchange(line.answered_at_, line.advanced_at_));
+  line.latency_ +=
+      (seconds - line.latency_) * load() * std::clamp(silence / line.target_, 0.25, 0.75);
 }
 
 double Brake::take_use() {

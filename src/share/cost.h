@@ -19,7 +19,9 @@ inline Duration from_seconds(double seconds) { return Duration(int64_t(seconds *
 inline constexpr Duration look_interval = 200ms;
 
 // An average over the last three looks or so.
-inline double smoothed(double average, double latest) { return average + 0.35 * (latest - average); }
+inline double smoothed(double average, double latest) {
+  return average + 0.35 * (latest - average);
+}
 
 // The same for a number that can be a hundred times off for a moment. Zero has no past.
 inline double smoothed_ratio(double average, double latest) {

@@ -1,5 +1,5 @@
-// How long a small read takes now, how long it would take without our queue, and so what to aim for.
-// Times are in seconds.
+// How long a small read takes now, how long it would take without our queue, and so what to aim
+// for. Times are in seconds.
 #pragma once
 
 #include "base/units.h"

@@ -144,7 +144,8 @@ void GuestRule::admit(Look look, const FleetDemand& fleet, Gauge& gauge) {
 void GuestRule::apply(Look look, std::span<const ImageUse> images, const FleetDemand& fleet,
                       double target) {
   level_ = level_with(fleet);
-  if (is_holding()) look.line.set(look.now, level_ * weight_, least_host_rate, from_seconds(target));
+  if (is_holding())
+    look.line.set(look.now, level_ * weight_, least_host_rate, from_seconds(target));
   for (const ImageUse& image : images) {
     const Flow& flow = flows_.at(image.image);
     if (flow.is_held) {

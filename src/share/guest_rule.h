@@ -6,7 +6,8 @@
 //
 // Invariants:
 // - No image is held unless another host has guests, and some host has seen a queue.
-// - Only images that use more than the level come to be held. Before there is one, only the busiest.
+// - Only images that use more than the level come to be held. Before there is one, only the
+// busiest.
 // - The held images of a host get `least_host_rate` together, whatever happens.
 // - A cut that does not shorten the queue is undone.
 #pragma once
@@ -14,9 +15,9 @@
 #include <optional>
 #include <span>
 
+#include "share/brake.h"
 #include "share/fleet.h"
 #include "share/gauge.h"
-#include "share/brake.h"
 
 namespace atsfs {
 

@@ -48,9 +48,8 @@ void Scheduler::tell_of_limits(std::vector<LimitUse> uses) {
 
 void Scheduler::note_heartbeat(Duration took) {
   const FleetDemand fleet = commons_.fleet();
-  const bool are_chores_light =
-      pace_.is_active() ? chores_.is_at_its_least(fleet)
-                        : fleet.chore_window <= ChoreRule::least_window;
+  const bool are_chores_light = pace_.is_active() ? chores_.is_at_its_least(fleet)
+                                                  : fleet.chore_window <= ChoreRule::least_window;
   gauge_.note_heartbeat(took, fleet.top_rate == 0 && demand_.top_rate == 0 && are_chores_light);
   probing_hosts_ = 1 + std::max(fleet.holding_hosts, fleet.chore_hosts);
   publish();

@@ -23,7 +23,6 @@ std::vector<Setting> settings() {
   return all;
 }
 
-
 class SchedulerTest : public testing::TestWithParam<Setting> {
  protected:
   void start_quiet_guests(size_t first_host) {
@@ -125,10 +124,11 @@ TEST_P(SchedulerTest, TheShareOfAStalledHostGoesToTheOthers) {
   expect_quiet_guests_fast(1s, 0.9, 4);
 }
 
-INSTANTIATE_TEST_SUITE_P(Fleets, SchedulerTest, testing::ValuesIn(settings()), [](const auto& each) {
-  return fmt::format("{}_hosts_{}ms_seed_{}", each.param.hosts, each.param.latency / 1ms,
-                     each.param.seed);
-});
+INSTANTIATE_TEST_SUITE_P(Fleets, SchedulerTest, testing::ValuesIn(settings()),
+                         [](const auto& each) {
+                           return fmt::format("{}_hosts_{}ms_seed_{}", each.param.hosts,
+                                              each.param.latency / 1ms, each.param.seed);
+                         });
 
 class LongRunTest : public SchedulerTest {};
 

@@ -30,8 +30,9 @@ FleetDemand SlotCommons::fleet() const {
         peer.watched_ticks > ticks_until_a_demand_lapses)
       continue;
     const Bulletin& bulletin = peer.record.bulletin;
-    fleet.add(fleet.is_mute ? Demand{.has_guests = true, .chore_window = {bulletin.pending_frees > 0}}
-                            : decode_demand(bulletin.advice));
+    fleet.add(fleet.is_mute
+                  ? Demand{.has_guests = true, .chore_window = {bulletin.pending_frees > 0}}
+                  : decode_demand(bulletin.advice));
   }
   return fleet;
 }

@@ -115,7 +115,7 @@ struct Render {
     return {FIELD(journal_tail),  FIELD(used_at_tail), FIELD(used),       FIELD(held_blocks),
             FIELD(pending_frees), FIELD(tidying),      FIELD(hungry),     FIELD(wanted),
             FIELD(overdue_beats), FIELD(handed_off),   FIELD(filled_end), FIELD(call),
-            FIELD(answer),        FIELD(offered),      FIELD(lone_end), FIELD(advice)};
+            FIELD(answer),        FIELD(offered),      FIELD(lone_end),   FIELD(advice)};
   }
   static Json of(const SlotRecord& record) {
     return {FIELD(state),           FIELD(number),    FIELD(key),

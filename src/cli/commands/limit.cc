@@ -39,7 +39,9 @@ Result<int> run(const Options& options) {
   const Result<uint64_t> directory = directory_at(options.image);
   if (options.is_total) TRY(directory);
   ASSIGN(const uint64_t inode, directory ? directory : image_at(options.image));
-  Json request{{"command", options.is_total ? "total-limit" : "limit"}, {"inode", inode}, {"is_directory", directory.has_value()}};
+  Json request{{"command", options.is_total ? "total-limit" : "limit"},
+               {"inode", inode},
+               {"is_directory", directory.has_value()}};
   Json settings;
   if (options.requests) settings["iops"] = *options.requests;
   if (options.bytes) settings["bandwidth"] = *options.bytes;
