@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
+
+#include "base/assert.h"
 
 namespace atsfs {
 namespace {
@@ -26,7 +29,28 @@ void Limiter::set(Caps caps) {
   caps_ = caps;
   requests_paid_at_ = bytes_paid_at_ = Instant::min();
   ++changes_;
-  is_capped_ = bool(caps);
+  is_capped_ = caps || total_;
+}
+
+void Limiter::adjust(Caps caps) {
+  std::scoped_lock lock(mutex_);
+  ATSFS_ASSERT(caps && caps_);
+  caps_ = caps;
+}
+
+void Limiter::set_total(std::shared_ptr<Limiter> total) {
+  std::scoped_lock lock(mutex_);
+  if (total == total_) return;
+  total_ = std::move(total);
+  total_paid_at_ = Instant::min();
+  ++changes_;
+  is_capped_ = caps_ || total_;
+}
+
+Limiter::Charges Limiter::take_charges(Instant now) {
+  std::scoped_lock lock(mutex_);
+  const Charges charges = std::exchange(charges_, {});
+  return {charges.requests, charges.bytes, requests_paid_at_ > now, bytes_paid_at_ > now};
 }
 
 Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
@@ -34,18 +58,20 @@ Limiter::Debt Limiter::charge(Instant now, uint64_t bytes) {
   count_time_in_debt(now);
   requests_paid_at_ = std::max(requests_paid_at_, now - burst) + price(1, caps_.requests);
   bytes_paid_at_ = std::max(bytes_paid_at_, now - burst) + price(bytes, caps_.bytes);
-  return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
+  ++charges_.requests, charges_.bytes += bytes;
+  if (total_) total_paid_at_ = total_->charge(now, bytes).paid_at;
+  return {paid_at(), changes_, brake.charge(now, bytes)};
 }
 
 Limiter::Debt Limiter::whole_debt() const {
   std::scoped_lock lock(mutex_);
-  return {std::max(requests_paid_at_, bytes_paid_at_), changes_};
+  const Instant of_all = total_ ? total_->whole_debt().paid_at : Instant::min();
+  return {std::max(paid_at(), of_all), changes_, brake.last_place()};
 }
 
 void Limiter::count_time_in_debt(Instant now) {
   if (now <= counted_until_) return;  // another thread's clock was read later
-  const Instant paid_at = std::max(requests_paid_at_, bytes_paid_at_);
-  time_in_debt_ += std::clamp(paid_at, counted_until_, now) - counted_until_;
+  time_in_debt_ += std::clamp(paid_at(), counted_until_, now) - counted_until_;
   counted_until_ = now;
 }
 
@@ -56,8 +82,22 @@ Duration Limiter::time_in_debt(Instant now) {
 }
 
 Duration Limiter::next_wait(Debt debt, Instant now) const {
-  if (debt.changes != changes_ || debt.paid_at <= now) return 0s;
-  return std::min(debt.paid_at - now, longest_wait);
+  const bool is_paid = debt.changes != changes_ || debt.paid_at <= now;
+  return std::min(is_paid ? brake.next_wait(debt.place, now) : debt.paid_at - now, longest_wait);
+}
+
+void Limiter::leave_out(Traffic traffic) {
+  accounted_.requests += traffic.requests;
+  accounted_.bytes += traffic.bytes;
+  accounted_.time += traffic.time;
+}
+
+// A failed request's bytes are not metered.
+Limiter::Traffic Limiter::take_guests_traffic(Traffic metered) {
+  const Traffic before = std::exchange(accounted_, metered);
+  return {metered.requests - std::min(before.requests, metered.requests),
+          metered.bytes - std::min(before.bytes, metered.bytes),
+          std::max(metered.time - before.time, 0ns)};
 }
 
 }  // namespace atsfs
