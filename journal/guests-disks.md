@@ -20,12 +20,12 @@ A `cont` of a guest with no locks is still told only by a seek. Declared runs wo
 
 Under libvirt each base is compared. A bare QEMU or Proxmox brings only the tickets of the files that it writes, and perhaps none.
 The cure is a declared run: a word for each file that an arriving guest only reads, and a refusal without one. Managers would have to give it for every ISO and kernel too, and for a process, since guests that share a template would take each other's words.
-Putting the bases into the text of a ticket would cover an overlay on the same volume, but neither `--last` nor the time between the word and the start.
+The bases are [now in the text of a ticket](bugs/bare-guest-on-a-changed-base.md). That covers an overlay on the same volume, but neither `--last` nor the time between the word and the start.
 
 ## QEMU's `background-snapshot`
 
 It saves memory while the guest keeps its disks and its locks. On a file the daemon sees a flush at most, so the guest keeps its ticket, which its end would make good for the old memory.
-`atsfs ticket` therefore refuses a guest that still has its lock, unless it is named for a migration. With no locks, or with `--last`, the same calls come from a guest that was truly saved, so the operator's word is all that there is.
+`atsfs ticket` therefore refuses a guest that still has its lock, unless it is named for a migration. With no locks, or with `--last`, the same calls come from a guest that was truly saved, so the operator's word is all that there is. A write [after the question](bugs/told-ticket-outlasted-writes.md) does void the ticket.
 
 ## The monitor's `loadvm` on a disk that has no driver
 

@@ -36,7 +36,7 @@ The link [may exist only in QEMU's memory](bugs/overlay-without-locks.md), so th
 
 ## An old save is given a later guest's XML
 
-**This proof has fallen, and the bug is open.** The hook reads the save, whose header keeps the first XML's length, and [a design](bugs/restore-with-a-later-xml.md) uses that.
+**This proof has fallen.** The hook reads the save, whose header keeps the first XML's length, and [uses that](bugs/restore-with-a-later-xml.md). A small chance is left, which is still a bug.
 
 The memory of a guest on a file has no byte of ours, so its ticket travels only in the save's XML. `virsh save-image-define` replaces that, and calls no hook. An old save with the later XML, and the later guest's own save, then bring the same word and make the same calls.
 **It assumes** that a restore needs no record outside its save. Test: `test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests`.
@@ -45,8 +45,37 @@ The memory of a guest on a file has no byte of ours, so its ticket travels only 
 
 In one history a host dies. In the other its VM is first given a disk from other storage, and the host dies before the hook has heard of it. libvirt [calls no hook for that](bugs/disk-from-another-volume.md), and the disk's requests pass no daemon, so the LUN is the same in both.
 A recovery must boot the VM in the first, and must not in the second. Once the kept XML has such a disk, every recovery is refused. An independent review of the design looked for a way round this, and found none.
-The proof does not cover a disk from another volume or a LUN's copy, whose requests do pass a daemon. That is still a bug, L650.
+The proof does not cover a disk from another volume or a LUN's copy, whose requests do pass a daemon. That was L650, and [is cured](bugs/disk-from-an-unsearched-volume.md).
 **It assumes** that unchanged VMs must be restarted, and that the operator's own lock driver for libvirt is not replaced. Test: `test_a_domain_is_not_booted_without_a_disk_that_it_has_just_got_from_other_storage`.
+
+## A background snapshot that is followed by writes
+
+This is L660. In history A a guest with no locks writes X, is stopped and saved, and the operator asks for its ticket. In B it gets a `background-snapshot`, then writes X, is stopped, and the operator asks.
+A save by such a QEMU makes no call on its disk but a flush, and so does a stop. The snapshot's thread, its descriptors and its protection of memory can all come and go between two requests.
+So the daemon has the same calls and finds the same process, and must print a ticket that stays good in A. At the restore QEMU reads the save itself, and the ticket is the operator's word for which save that is.
+
+With `--last` locks do not help. Proxmox hibernates a guest without giving up its disks, and then ends it. That is X, a flush and an exit, just as in B if the guest quits.
+
+To refuse both would leave every such save only `--unchecked`, which admits B too. Writes [after the question](bugs/told-ticket-outlasted-writes.md) do void the ticket.
+**It assumes** that these saves must be restorable, and that the daemon reads neither QEMU's monitor nor its private memory. What it says of QEMU's snapshot is recalled, and was not traced.
+
+## `loadvm` while a socket's disk has no driver
+
+This is L375. [The messages, the rings and the memory](guests-disks.md#the-monitors-loadvm-on-a-disk-that-has-no-driver) are the same as at a reboot. What was left to try is a refusal by QEMU's open files.
+
+Let both histories have a `savevm` while the disk was reset, and a write afterwards. In A the guest then reboots, and in B it gets `loadvm`. The saved memory lies in the same file in both, so that file says only that a `loadvm` is possible.
+A refusal on that ground would fail A's disk at every reboot for as long as the snapshot is kept. And it would not stop B, whose store can be an NBD or RBD image, or be plugged in for the two commands and gone before the driver returns.
+So it would be one more guess, which costs rightful guests their disks and closes nothing. It was not built.
+**It assumes** that a guest must be able to reboot, and that the daemon does not read QEMU's monitor. Test: `test_loadvm_is_refused_although_the_guest_had_reset_its_disk`.
+
+## A killed command of 3b9bbe59
+
+This is L196. That release's commands wrote as `NAME:observer`, and recorded nothing of their sessions. In history A such a command ended in order. In B it was killed, its key has been removed since, and its writes wait at a portal that this machine does not reach.
+The keys, the LUN and this machine's disk are the same. Under the reservation no sector can be read without a key, so no record that a later release left can be consulted first.
+Nor can the array's kind be learned without registering. In A this machine must register under that name, and in B that very step admits the writes.
+
+A conversion asks for the operator's word once, but a volume that ed8c2640 has upgraded is never converted, and a later refusal would come after the harm.
+**It assumes** that the initiator names which the manual has told operators to admit must go on working. A new name for every command would end it, and would lock every array with a list of initiators until that was changed.
 
 ## An owner's copy has no limit
 

@@ -14,6 +14,8 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A console log beside the disk failed a migration](console-log-fails-a-migration.md)
 - [On a guest's own host, `cp` wiped its running disk](cp-wipes-a-running-disk.md)
 - [After one ENOSPC, a guest with no locks kept its old ticket](undone-write-hides-a-cont.md)
+- [The ticket of a guest with no locks outlasted its later writes (L660)](told-ticket-outlasted-writes.md)
+- [A guest without libvirt was restored onto a changed base (L330)](bare-guest-on-a-changed-base.md)
 - [`export --socket` took a qcow2 file](socket-serves-a-container.md)
 - [Another writer on its host hid that a source went on](another-writer-hides-going-on.md)
 - [A guest that booted beside a writer could write after it](boot-beside-a-writer.md)
@@ -224,6 +226,8 @@ Below, each is in one family, and the largest family comes first. The families a
 - [`top` and the metrics hid the wait for a limit](top-hides-the-wait-for-a-limit.md)
 - [A restored disk was billed to nobody](restored-disk-is-billed-to-nobody.md)
 - [`status` was ok beside a guest that an error had paused](status-is-ok-beside-a-paused-guest.md)
+- [A restart forgot a paused guest, and `vm list` called it running](restart-forgets-a-paused-guest.md)
+- [A LUN that was not ready at any port was called damaged (D660)](outage-passed-for-damage.md)
 - [A full stream replaced another customer's image](receive-replaces-an-unrelated-image.md)
 - [The guide's job backed up a disk that its VM had left](nightly-job-backs-up-an-abandoned-disk.md)
 - [`atsfs receive` gave up while it waited for space](receive-gives-up-at-an-interruption.md)
@@ -662,6 +666,7 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A mender made an upgrade that had been refused](a-mender-made-a-refused-upgrade.md)
 - [A forgotten reset was sent again for a path that had come back](a-needless-reset-was-sent-again.md)
 - [A recovery overlooked a disk that had just come from another volume](disk-from-another-volume.md)
+- [A recovery overlooked a disk from a volume that it could not search (L650)](disk-from-an-unsearched-volume.md)
 - [A resize beside a receive went by the old size](resize-beside-a-receive.md)
 - [A replay with no lease that was cut short could never be finished](a-cut-replay-with-no-lease-never-ended.md)
 - [A host with `--no-mending` left no copy of a handoff (W350)](a-host-that-does-not-mend-copied-no-handoff.md)

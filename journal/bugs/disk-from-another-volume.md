@@ -9,7 +9,7 @@
 **Fix.** It searches every volume that root has mounted. It counts files that the host has lost there, and those that it still holds, since it may have lost only one array.
 If a volume does not know the host's name, all its hosts are searched. A copy of one of the domain's own LUNs is left out, since it has every stamp.
 
-**What remains** is a disk from other storage, from such a copy, or from a volume that the recovering host has not mounted. These ways to announce it first were considered, and none was built:
+**What remains** is a disk from other storage. One from such a copy, or from a volume that the recovering host has not mounted, [is now announced](disk-from-an-unsearched-volume.md). These ways to announce it first were considered, and none was built:
 
 - libvirt calls no hook for a hot-plug, and saves its status only once the guest has the disk. A quicker follower would only narrow the gap.
 - Its lock driver is called in time, but only if `qemu.conf` names one, and that replaces the operator's own.

@@ -8,12 +8,26 @@ Found by an independent test of clients.
 
 **Fix.** The hook reads the tickets from the save itself, which libvirt has open by then. If it finds no save, the guest has no tickets.
 
-**What is left** is L370: `save-image-define` writes a later guest's XML into the save. Voiding the tickets of a guest that was not saved would narrow that, but libvirt does not tell a hook why a domain ended.
+**What was left** is L370: `save-image-define` writes a later guest's XML into the save. Voiding the tickets of a guest that was not saved would narrow that, but libvirt does not tell a hook why a domain ended.
 
 **Cost.** A restore from a pipe needs `--unchecked`, and so does one with `--bypass-cache` of a save that is small enough to fit in a pipe.
 
 **Test.** `tests/guests/test_restore_with_xml.py`.
 
-**A design for L370, not built.** libvirt 9 and 11 give a save's header the XML's length and 64 KiB of room, and `save-image-define` keeps that size. So the hook can tell how long the first XML was.
-A mark could be padded by a hash of its tickets, and state that length. With up to 4 KiB of padding one wrong XML in 4,096 would still pass, and each new ticket would need a second marking.
-Refusing every save whose XML has changed its length is simpler, but refuses `save-image-edit`. Nothing else in the file is both kept and ours to set: libvirt writes the cookie, and QEMU the stream.
+## `save-image-define`
+
+libvirt gives a save's header the XML's length and 64 KiB of room, and `save-image-define` keeps that size. So the hook can tell how long the first XML was. Nothing else in the file is both kept and ours to set: libvirt writes the cookie, and QEMU the stream.
+
+**Fix.** A mark has up to 4,095 spaces of padding, by a hash of its tickets and bases, and says how long the rest of the XML is. A save passes if its XML has the first length, or if its mark and that rest add up to it. So `save-image-edit` still needs no step.
+
+**What remains.** A later XML passes by chance once in 4,096, or twice if it has been edited too. One from an earlier version's hook has no padding, and passes.
+
+**Not chosen.**
+
+- A feature of the mark that libvirt's parser drops, which would show every replacement exactly. As recalled from its source, libvirt already copies a definition through its parser as it saves.
+- A length that only ever grows. It needs a write to the volume before each marking, and a full volume must not stop a migration.
+- A digest of the save, taken as it is made. No hook is told the file, so the follower would have to catch libvirt's helper at work, and a quick save would be refused.
+
+**Cost.** A domain's XML is 2 KiB longer on average, and is marked once more whenever its length changes. A save needs `--unchecked` if it is edited, and was made with `--xml` or within a second of such a change. Only libvirt 9.0 was tested.
+
+**Test.** `test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests` and `test_a_save_whose_own_xml_was_edited_is_restored`.

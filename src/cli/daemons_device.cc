@@ -1,15 +1,12 @@
 #include "cli/daemons_device.h"
 
-#include <asio/local/stream_protocol.hpp>
-#include <asio/read.hpp>
-#include <asio/write.hpp>
 #include <set>
 
 #include "base/budget.h"
-#include "base/completion.h"
 #include "daemon/lun_commands.h"
 #include "device/logins.h"
 #include "device/scsi/path.h"
+#include "machine/daemon_call.h"
 #include "machine/mount_table.h"
 
 namespace atsfs::cli {
@@ -126,25 +123,10 @@ class DaemonsDevice final : public Device {
 
   // Returns all that the daemon sends before it hangs up, which must be less than `room`.
   Task<Result<std::string>> exchange(const std::string& request, uint64_t room) {
-    asio::local::stream_protocol::socket socket(loop_.context());
-    const TimerId timer = loop_.schedule(limit_.value_or(24h), [&] { socket.close(); });
-    std::string text(room, 0);
-    size_t received = 0;
-    std::error_code error = co_await completion(
-        [&](auto done) { socket.async_connect(mount_.control_socket().string(), done); });
-    if (!error) asio::write(socket, asio::buffer(request), error);
-    if (!error) {
-      error = co_await completion([&](auto done) {
-        asio::async_read(socket, asio::buffer(text), [&, done](std::error_code end, size_t bytes) {
-          received = bytes;
-          done(end);
-        });
-      });
-    }
-    loop_.cancel(timer);
-    if (error != asio::error::eof) co_return no_answer();
-    text.resize(received);
-    co_return text;
+    std::optional<std::string> text = co_await exchange_with_daemon(
+        loop_, mount_.control_socket(), request, room, limit_.value_or(24h));
+    if (!text) co_return no_answer();
+    co_return *std::move(text);
   }
 
   std::unexpected<Error> no_answer() const {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "daemon/daemon.h"
+#include "daemon/saved_bases.h"
 #include "image/image.h"
 #include "image/tickets.h"
 #include "lease/file_records.h"
@@ -44,10 +45,9 @@ Result<Voucher> voucher_in(const Json& request) {
   if (const Result<std::string> host = field<std::string>(request, "from"))
     return Voucher{.kind = Voucher::Kind::from_host, .host = *host};
   ASSIGN(const std::string text, field<std::string>(request, "ticket"));
-  const std::optional<Ticket> ticket = parse_ticket(text);
+  const std::optional<Ticket> ticket = parse_ticket(text.substr(0, text.find('+')));
   if (!ticket) {
-    return fail(Code::invalid,
-                "'{}' is not a ticket; give the 16 digits that 'atsfs ticket' prints", text);
+    return fail(Code::invalid, "'{}' is not a ticket; give what 'atsfs ticket' prints", text);
   }
   return Voucher{.kind = Voucher::Kind::ticket, .ticket = *ticket};
 }
@@ -89,6 +89,9 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
   CO_ASSIGN(const Voucher voucher, voucher_in(request));
   const Result<int32_t> process = field<int32_t>(request, "process");
   if (process) CO_TRY(handles_of(daemon, file, *process));  // before the lease names this host
+  const std::string text = field<std::string>(request, "ticket").value_or("");
+  if (text.contains('+'))
+    CO_TRY(co_await check_bases(daemon->volume(), text.substr(text.find('+'))));
   std::set<Process> guests;
   for (const Handle* handle : daemon->guests_handles(file)) guests.insert(handle->token().process);
   const bool names_its_own_target =
@@ -114,6 +117,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   }
   std::map<Process, Json> by_process, written_in;
   std::set<Process> stopped, unsaved;
+  const bool is_for_a_save = field<bool>(request, "for_a_save").value_or(false);
   for (Handle* handle : daemon->guests_handles(file)) {
     const Token& token = handle->token();
     const Credential& credential = token.guest.credential;
@@ -126,6 +130,8 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     // On a file, a save ends that lock.
     if (runs_a_guest(token.program) && token.access == Access::exclusive)
       unsaved.insert(token.process);
+    const bool is_a_qemu = runs_a_guest(token.program) && token.program != Program::tpm;
+    if (is_for_a_save && is_a_qemu && !token.has_run) tickets::give_to_a_save(*handle);
     if (has_a_lease && !is_stopped)
       written_in[token.process] = handle->image().lease_holder().written_in().value;
     by_process[token.process] = {
@@ -139,6 +145,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   Json guests = Json::array();
   for (auto& [process, guest] : by_process) {
     guest["is_stopped"] = stopped.contains(process);
+    if (is_for_a_save) guest["bases"] = bases_of(*daemon, process, file);
     guest["is_unsaved"] = unsaved.contains(process);
     guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
     guests.push_back(std::move(guest));

@@ -1,5 +1,7 @@
 #include "daemon/record_commands.h"
 
+#include <sys/stat.h>
+
 #include "base/hooks.h"
 #include "volume/volume.h"
 
@@ -55,9 +57,35 @@ Task<Result<Json>> change_record(Host* host, Json request) {
   co_return Json{{"was_there", changed.has_value()}};
 }
 
+Task<Result<FileId>> require_directory(Volume& volume, FileId parent, std::string name) {
+  Result<Attributes> found = co_await volume.lookup(parent, name);
+  if (failed_with(found, Code::not_found))
+    found = co_await volume.make_directory(parent, name, {.mode = S_IRWXU});
+  if (failed_with(found, Code::exists)) found = co_await volume.lookup(parent, name);
+  CO_TRY(found);
+  co_return found->id;
+}
+
+// It is always a new inode, so that the hook cannot remove a note that it has not seen.
+Task<Result<Json>> note_given(Host* host, Json request) {
+  CO_ASSIGN(const std::string own, field<std::string>(request, "host"));
+  CO_ASSIGN(const std::string domain, field<std::string>(request, "name"));
+  const std::shared_ptr<Volume> volume = host->volume();
+  CO_ASSIGN(const FileId records, co_await require_directory(*volume, root_directory, ".domains"));
+  CO_ASSIGN(const FileId directory, co_await require_directory(*volume, records, own));
+  CO_ASSIGN(const OpenedFile note,
+            co_await volume->create_unnamed({.mode = S_IRUSR | S_IWUSR}, directory));
+  const Status named =
+      co_await volume->link(*note.handle, directory, domain + ".given", RenameMode::replace);
+  (void)co_await note.handle->close();  // it has no content
+  CO_TRY(named);
+  co_return Json::object();
+}
+
 }  // namespace
 
 void add_record_commands(Host& host) {
+  host.add_command("note_given", std::bind_front(note_given, &host));
   host.add_command("life", std::bind_front(tell_life, &host));
   host.add_command("change_record", std::bind_front(change_record, &host));
 }

@@ -10,7 +10,8 @@
 
 namespace atsfs {
 
-// life and change_record.
+// life, change_record and note_given. The last makes HOST/NAME.given anew, which needs no space. It
+// can only stop a recovery, so it needs no life.
 void add_record_commands(Host& host);
 
 }  // namespace atsfs

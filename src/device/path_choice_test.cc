@@ -275,6 +275,16 @@ TEST(FailingPort, GivesItsErrorIfTheOtherStaysAway) {
   EXPECT_LT(rig.world.now() - start, 11s);
 }
 
+TEST(FailingPort, MakesNoSectorUnreadableIfEveryPortFailsEverything) {
+  expect_guarded("outage_is_no_damage", [] {
+    DeviceRig rig;
+    Device& device = rig.join("alpha", DeviceRig::key_of(1), 2);
+    rig.array.inject({.effect = port_failure});
+    return failed_with(rig.world.run(DeviceRig::first_byte(device, 8, Lane::metadata)),
+                       Code::not_ready);
+  });
+}
+
 TEST(FailingPort, IsNotBlamedForWhatEveryPortFails) {
   DeviceRig rig;
   Device& device = rig.join("alpha", DeviceRig::key_of(1), 2);

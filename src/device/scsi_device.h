@@ -100,6 +100,7 @@ class ScsiDevice final : public Device {
   Task<Status> transfer_in_parts(Direction direction, Sector first, Buffers buffers, Route route);
   Task<Status> transfer_part(Direction direction, Sector first, std::vector<iovec> part,
                              Route route);
+  Task<Status> check_some_sector_reads(Route route);
   Task<Status> read_once(Sector first, Buffers into, Route route);
   Task<Status> write_once(Sector first, Buffers from, Route route);
   Task<Status> zero_once(Extent extent, Lane lane);

@@ -5,6 +5,7 @@
 #include "base/hooks.h"
 #include "base/task_group.h"
 #include "export/raw_note.h"
+#include "guest/plugged_disks.h"
 #include "image/early_reads.h"
 #include "image/image.h"
 #include "image/tickets.h"
@@ -167,6 +168,8 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
     const Status is_raw = co_await check_is_raw(host_.volume(), record_.options.file, name());
     if (failed_with(is_raw, Code::invalid)) looked = is_raw;
   }
+  if (looked && is_new && !is_read_only() && record_.state == connected)
+    looked = co_await announce_disk(host_, guest);
   if (!looked && leaving_) co_return;  // a new guest is that to the next daemon too
   lacks_its_arrival_ = false;
   if (is_new && is_read_only() && hold_) record_.arrival = {missing_as_of_now(hold_->handle())};

@@ -295,6 +295,8 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
   if (!credential.is_a_guests()) co_return ok();
   if (opening.marks.is_yet_to_seek)
     CO_TRY(check_may_get_another_file(request.filesystem.files, opening));
+  if (handle.token().is_open_for_writing && !state_of(opening).has_held)
+    CO_TRY(co_await announce_disk(request.filesystem.host, handle.token().process));
   if (opening.program() == Program::tpm) CO_TRY(co_await refuse_a_second_tpm(request, opening));
   if (opening.program() == Program::guest && opening.marks.is_yet_to_seek)
     CO_TRY(co_await check_named_bases(request.filesystem, handle.token().process));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "image/image.h"
+#include "image/tickets.h"
 
 namespace atsfs::fuse {
 namespace {
@@ -26,7 +27,10 @@ Task<> end_turn_before_unlock(OpenFile& file, LockOwner owner, ByteRange range) 
 
 Task<Status> set_access(Opening& opening, Access access) {
   if (access == opening.access()) co_return opening.handle->check_awake();
-  co_return co_await opening.handle->set_access(access);
+  const bool begins_to_read = access == Access::shared && opening.access() == Access::none;
+  CO_TRY(co_await opening.handle->set_access(access));
+  if (begins_to_read) tickets::note_reader_lease(*opening.handle);
+  co_return ok();
 }
 
 // A process's POSIX locks may have been taken through any of its openings.

@@ -129,6 +129,10 @@ Opening& OpenFiles::add(OpeningId id, std::shared_ptr<Volume> volume,
   if (connection_of(id.value) != the_mount) opening.pin = host_.mount_pins().take();
   file.charges.add(marks.user, UserQuota::Kind::opening);
   opening.handle->keep_token([this, &opening](const Token&) { keep(opening); });
+  opening.disk.keep_failures(marks.failed_requests, [this, &opening](auto failed) {
+    opening.marks.failed_requests = failed;
+    keep(opening);
+  });
   return opening;
 }
 

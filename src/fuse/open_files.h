@@ -52,6 +52,7 @@ struct Marks {
   Qcow2Parts qcow2_parts;         // by the header that its guest has last read
   Instant loads_bitmaps_until{};  // or longer, if its guest has had no answer since
   uint64_t failed_end = 0;        // of its last write that failed, until the kernel has undone that
+  std::optional<FailedRequests> failed_requests;
 };
 
 // One open file description.

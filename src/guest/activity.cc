@@ -48,22 +48,30 @@ void Activity::Meter::add_delay(Operation operation, Duration delay) {
   tallies_[size_t(operation)].time += delay;
 }
 
-void Activity::Meter::note_failure(const GuestDisk& disk, Instant now, uint64_t offset) {
+bool Activity::Meter::note_failure(const GuestDisk& disk, FailedRequests failed) {
   std::scoped_lock lock(mutex_);
-  Failure& failure = failures_.try_emplace(&disk, now).first->second;
-  failure.last = now;
-  failure.offset = offset;
+  const auto [found, is_first] = failures_.try_emplace(&disk, failed);
+  found->second = {found->second.first, failed.last, failed.offset};
+  return is_first;
 }
 
 // What was under way as QEMU paused shows nothing. The repetition does, and any much later request.
-void Activity::Meter::note_success(const GuestDisk& disk, Instant began, uint64_t offset,
+bool Activity::Meter::note_success(const GuestDisk& disk, Instant began, uint64_t offset,
                                    uint64_t bytes) {
   std::scoped_lock lock(mutex_);
   const auto found = failures_.find(&disk);
-  if (found == failures_.end()) return;
-  const Failure& failure = found->second;
+  if (found == failures_.end()) return false;
+  const FailedRequests& failure = found->second;
   const bool is_the_repetition = began >= failure.last && failure.offset - offset < bytes;
-  if (is_the_repetition || began >= failure.last + shortest_long_wait) failures_.erase(found);
+  const bool has_gone_on = is_the_repetition || began >= failure.last + shortest_long_wait;
+  if (has_gone_on) failures_.erase(found);
+  return has_gone_on;
+}
+
+std::optional<FailedRequests> Activity::Meter::failures_of(const GuestDisk& disk) const {
+  std::scoped_lock lock(mutex_);
+  const auto found = failures_.find(&disk);
+  return found == failures_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Activity::Meter::forget_failure(const GuestDisk& disk) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +46,12 @@ struct LatencyHistogram {
 template <typename T>
 using ByOperation = std::array<T, operation_names.size()>;
 
+// A guest's requests that have failed, and at which its QEMU may have paused.
+struct FailedRequests {
+  Instant first, last;
+  uint64_t offset;  // of the last
+};
+
 class Activity {
  public:
   // One image's share. It is listed for as long as anyone holds it.
@@ -65,8 +72,10 @@ class Activity {
     Running begin_request(Instant now) { return running_.insert(running_.end(), now); }
     void end_request(Running request) { running_.erase(request); }
     // From any thread. QEMU pauses at a failed request, and keeps it until its guest is resumed.
-    void note_failure(const GuestDisk& disk, Instant now, uint64_t offset);
-    void note_success(const GuestDisk& disk, Instant began, uint64_t offset, uint64_t bytes);
+    // These two return whether that has begun or ended.
+    bool note_failure(const GuestDisk& disk, FailedRequests failed);
+    bool note_success(const GuestDisk& disk, Instant began, uint64_t offset, uint64_t bytes);
+    std::optional<FailedRequests> failures_of(const GuestDisk& disk) const;
     void forget_failure(const GuestDisk& disk);
     // Of its oldest request, here or in such a QEMU. Zero unless an operator would care.
     Duration long_wait(Instant now) const;
@@ -80,11 +89,7 @@ class Activity {
     mutable std::mutex mutex_;
     ByOperation<Tally> tallies_;
     std::list<Instant> running_;
-    struct Failure {
-      Instant first, last;
-      uint64_t offset;  // of the last
-    };
-    std::map<const GuestDisk*, Failure> failures_;
+    std::map<const GuestDisk*, FailedRequests> failures_;
   };
 
   std::shared_ptr<Meter> meter(FileId file);

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -68,6 +69,11 @@ class GuestDisk {
   // A front end asks this before it starts a request.
   ImageQueue& queue() const { return queue_; }
 
+  // For a front end that outlasts the daemon. `keep` is called on the core, before the answer that
+  // pauses the guest and before the one that shows it going on.
+  using KeepFailures = std::function<void(std::optional<FailedRequests>)>;
+  void keep_failures(std::optional<FailedRequests> inherited, KeepFailures keep);
+
   // From `thread`.
   Task<Status> submit(ThreadId thread, GuestRequest& request, FrontEnd& front_end);
   // For a front end that has nothing to add.
@@ -80,14 +86,17 @@ class GuestDisk {
   virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);
   std::shared_ptr<Shortcut> shortcut_of(ThreadId worker);
   void lend(std::shared_ptr<Shortcut> shortcut);
-  void count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
+  // These two return whether save_failures() is due.
+  bool count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
              const Status& status);
-  void watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
+  bool watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
                          const Status& status);
+  Task<> save_failures();
 
   ImageQueue& queue_;
   std::atomic<bool> is_a_guests_ = false;
   std::atomic<bool> has_failed_ = false;  // ever
+  KeepFailures keep_failures_;
   std::mutex lending_;
   std::shared_ptr<Shortcut> lent_;                               // the core changes it
   std::atomic<const Shortcut*> lent_address_ = nullptr;          // to notice that with no lock

@@ -42,6 +42,7 @@ class Host {
   virtual bool awaits_its_writer(FileId file) = 0;
   // Whether or not that guest is running.
   virtual bool has_writer_on_a_socket(FileId file) = 0;
+  virtual std::filesystem::path control_socket() const = 0;  // empty until it has one
   virtual void add_command(std::string name, ControlCommand command) = 0;
 };
 

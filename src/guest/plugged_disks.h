@@ -7,14 +7,21 @@
 //
 // Paths are listed, and not files, because QEMU opens a disk again by its name. Another file that
 // has got that name has not been plugged in.
+//
+// Beside it, NAME.records says where the hook keeps that VM's XML. It is a JSON array of requests
+// for note_given (daemon/record_commands.h), each with the "control_socket" to send it to.
 #pragma once
 
-#include "volume/volume.h"
+#include "guest/host.h"
 
 namespace atsfs {
 
 // False for a process that has no such list, and if anything cannot be read.
 Task<bool> is_plugged_in(Volume& volume, Process process, FileId file);
 bool is_libvirts(Process process);  // it has such a list
+
+// Before a guest gets a file to write. A recovery is sure to search only the volumes that have the
+// VM's XML. So unless this mount is one of them, each first notes that its XML may lack a disk.
+Task<Status> announce_disk(Host& host, Process process);
 
 }  // namespace atsfs

@@ -67,7 +67,7 @@ Task<Status> HoldKeeper::clear_the_way(User& user) {
   CO_TRY(co_await lease_holder_.amend_tickets(
       [&](LeaseRecord& next) { holds_.strike_for(user, next, lease_holder_.written_in()); }));
   user.is_clear = holds_.ended() == 0 && user.token.guest.drawn == Ticket{} &&
-                  holds_.check_is_no_outsider(user);
+                  !user.token.is_given_to_a_save && holds_.check_is_no_outsider(user);
   co_return ok();
 }
 

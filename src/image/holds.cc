@@ -122,6 +122,12 @@ void Holds::begin(User& user, const Finding& disk) {
 }
 
 void Holds::take_drawn_ticket(const User& user) {
+  for (User* each : users_.of_the_same_guest(user)) {
+    each->amend([](Token& next) {
+      next.unseen_from = {};
+      next.is_given_to_a_save = false;
+    });
+  }
   amend(user, [&](GuestState& next) {
     next.links = {};
     next.is_overwritten = false;

@@ -252,7 +252,9 @@ bool Image::must_keep_the_list() const {
 }
 
 Task<Status> Image::ready_tickets(User& user, bool keeps_content) {
-  if (user.token.guest.drawn != Ticket{}) CO_TRY(co_await hold_keeper_.renew(user));
+  const GuestState& guest = user.token.guest;
+  if (guest.is_holding && user.token.is_given_to_a_save) lease_holder_.holds().draw(user);
+  if (guest.drawn != Ticket{}) CO_TRY(co_await hold_keeper_.renew(user));
   if (!keeps_content) co_return co_await hold_keeper_.clear_the_way(user);
   if (must_keep_the_list()) CO_TRY(co_await hold_keeper_.keep_the_list());
   co_return ok();

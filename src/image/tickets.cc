@@ -178,6 +178,22 @@ Task<> go_on(Handle& handle) {
   if (!guard("failed_ticket_is_owed")) holds.amend(user, [](GuestState& next) { next.drawn = {}; });
 }
 
+void note_reader_lease(Handle& handle) {
+  if (!handle.token().guest.credential.is_a_guests()) return;
+  Image& image = handle.image();
+  const Tenure next_tenure{image.lease_holder().written_in().value + 1};
+  for (User* user : image.users().of_the_same_guest(handle.user()))
+    user->amend([=](Token& next) { next.unseen_from = next_tenure; });
+}
+
+void give_to_a_save(Handle& handle) {
+  if (!handle.token().guest.is_holding || !guard("saves_ticket_ends_at_the_next_write")) return;
+  Image& image = handle.image();
+  for (User* user : image.users().of_the_same_guest(handle.user()))
+    user->amend([](Token& next) { next.is_given_to_a_save = true; });
+  image.lease_holder().holds().block_changes();
+}
+
 void keep_ticket(Handle& handle) {
   handle.image().lease_holder().holds().amend(handle.user(), [](GuestState& next) {
     const Ticket last = next.credential.ticket;

@@ -42,6 +42,11 @@ Task<Status> end_hold(Handle& handle);  // in order, unless it has a lock
 // A holder goes on after what may have been a switchover, so it gets a new ticket. If that fails,
 // or the handle is suspended, its next change sees to it. It does nothing to any other handle.
 Task<> go_on(Handle& handle);
+// A guest has just got a reader lease, so its memory fits the file as that is now.
+void note_reader_lease(Handle& handle);
+// A holder's ticket is about to be kept with a save, of which its QEMU has said nothing. So it must
+// not write under that ticket again.
+void give_to_a_save(Handle& handle);
 // For a guest that has reset its rings: its next hold, or go_on(), continues the last. See
 // Credential::has_no_ring.
 void keep_ticket(Handle& handle);

@@ -152,6 +152,8 @@ Token having_reopened(Token token, const Token& earlier) {
   token.has_run = earlier.has_run;
   token.has_written = earlier.has_written;
   token.has_handed_over = earlier.has_handed_over;
+  token.unseen_from = earlier.unseen_from;
+  token.is_given_to_a_save = earlier.is_given_to_a_save;
   if (earlier.stage == Stage::fresh) return token;
   token.stage = earlier.stage;
   token.life = earlier.life;

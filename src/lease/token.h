@@ -77,6 +77,11 @@ struct Token {
   bool has_let_go = false;            // because the successor asked. It never writes again.
   bool has_written = false;           // ever, as a guest's
 
+  // Of a guest that has had a reader lease since its last hold: the first tenure whose writes it
+  // has not seen.
+  Tenure unseen_from;
+  bool is_given_to_a_save = false;  // its guest's ticket is, so its next change draws another
+
   bool operator==(const Token&) const = default;
   bool needs_writer() const { return access == Access::exclusive || has_changed; }
   bool needs_lease() const { return access != Access::none || has_changed; }
@@ -93,6 +98,7 @@ struct Token {
     codec(self.is_open_for_writing, self.was_open_for_writing, self.is_guests, self.has_let_go,
           self.has_written);
     codec(self.guest.is_overwritten);
+    codec(self.is_given_to_a_save, self.unseen_from);
   }
 };
 

@@ -362,8 +362,11 @@ Task<> Mender::work() {
     failure.rest_until = context_.deadline(session_.superblock().grace());
     failure.last_deadline = deadline();
     failure.may_pass = !failed_with(mended, Code::damaged);
-    if (std::exchange(failure.message, mended.error().message) != failure.message)
-      spdlog::error("{}; run 'atsfs check --repair'", failure.message);
+    if (std::exchange(failure.message, mended.error().message) != failure.message) {
+      spdlog::error("{}; {}", failure.message,
+                    failed_with(mended, Code::not_ready) ? "it will be tried again"
+                                                         : "run 'atsfs check --repair'");
+    }
   }
 }
 

@@ -183,3 +183,25 @@ def test_a_domain_is_resumed_whichever_volume_its_metadata_names(make_site):
     wait_until(lambda: not site.lab.atsfs("can-migrate", host.host.mount / "disk", check=False).returncode,
                "the resume", PATIENCE)
     site.write(host, "A")
+
+
+@pytest.mark.parametrize("cause", ["error", "operator"])
+def test_a_paused_domain_is_not_listed_as_running(make_site, cause):
+    def wait_for(state):
+        wait_until(lambda: site.listed(peer) == {("vm", "h0", state)}, f"it to be {state}", PATIENCE)
+
+    site = make_site(2)
+    host, peer = site.hosts
+    (host.host.mount / "raw").write_bytes(b"a" * 2**20)
+    site.lab.wait_for_release("raw")
+    xml = site.xml(host, site.volume / "raw").read_text()
+    host.virsh("create", site.file_with(xml.replace("'qcow2'", "'raw' error_policy='stop'")))
+    wait_for("running")
+    if cause == "error":
+        block = site.lab.json("inspect", site.lab.url, "leaf", "/raw", 0)["records"][0]["fields"]["entries"]["0"]
+        site.lab.san.fault("medium-error", op="read", sectors=f"{block * 2048}+8")
+    host.virsh("reset" if cause == "error" else "suspend", "vm")  # its firmware reads the first sector
+    wait_for("paused")
+    site.lab.san.clear()
+    host.virsh("resume", "vm")
+    wait_for("running")

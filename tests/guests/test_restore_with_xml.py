@@ -1,12 +1,13 @@
 """libvirt shows the hook the XML of `virsh restore --xml`, and not the one that was saved with the memory."""
 
 import os
+import re
 
 import pytest
 from test_libvirt_tickets import make_site
 
-from known_issues import expect, known_issue
 from mounted import MiB
+from processes import wait_until
 
 __all__ = ["make_site"]
 # So that, like a real guest's, its save does not fit in a pipe.
@@ -39,10 +40,39 @@ def test_a_restore_goes_by_the_tickets_in_its_save(make_site, options):
     assert "has changed since" in (host.own / "log").read_text()  # virsh may tell only of its helper's end
 
 
-@known_issue("nothing in the memory of a guest on a file says which ticket it had")
+def padding_in(xml):
+    return re.search('padding="( *)"', xml)[1]
+
+
+def wait_until_measured(host):
+    wait_until(lambda: re.search(r'length="\d', host.virsh("dumpxml", "vm")), "the length in its mark", 120)
+
+
 def test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests(make_site):
     site = make_site(hosts=1)
     host, = site.hosts
     saved, present = save(site, host)
+    while padding_in(present.read_text()) == padding_in(host.virsh("save-image-dumpxml", saved)):
+        saved, present = save(site, host)  # one pair of tickets in 4,096 is known to pass
     host.virsh("save-image-define", saved, present)
-    expect(host.attempt("restore", saved).returncode != 0, "its stale memory got the disk")
+    assert "XML has been replaced" in host.attempt("restore", saved).stderr
+    site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
+    host.virsh("restore", saved)
+
+
+@pytest.mark.parametrize("is_managed", [False, True])
+def test_a_save_whose_own_xml_was_edited_is_restored(make_site, is_managed):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    kind, what = ("managedsave", "vm") if is_managed else ("save-image", saved)
+    host.virsh("define", site.xml(host))
+    host.virsh("start", "vm")
+    site.wait_until_marked(host)
+    wait_until_measured(host)
+    host.virsh(*["managedsave", "vm"] if is_managed else ["save", "vm", saved])
+    for title in ("a first edit", "2nd"):
+        xml = re.sub("</uuid>(.*</title>)?", f"</uuid><title>{title}</title>", host.virsh(f"{kind}-dumpxml", what),
+                     flags=re.DOTALL)
+        host.virsh(f"{kind}-define", what, site.file_with(xml))
+    host.virsh("start" if is_managed else "restore", what)
+    assert "<title>2nd</title>" in host.virsh("dumpxml", "vm")

@@ -317,3 +317,20 @@ def test_no_ticket_is_printed_for_a_guest_that_has_not_given_its_disk_up(cast):
     running = lab.atsfs("ticket", here, "--process", guest.process.pid).stdout
     save(guest, lab.directory / "saved")
     assert lab.atsfs("ticket", here).stdout == running
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("writes_on", [False, True])
+def test_the_ticket_of_a_guest_with_no_locks_ends_with_its_next_write(cast, writes_on, restarts):
+    """As after QEMU's background-snapshot, of which the daemon hears nothing."""
+    lab = cast.lab(hosts=1)
+    here, = images(lab)
+    guest = writing(cast.qemu(blockdev(here, locking="off")))
+    ticket = lab.atsfs("ticket", here).stdout.strip()
+    if restarts:
+        lab.hosts[0].kill_daemon(RESTART).start()
+    assert not writes_on or guest.writes("B", 0)
+    guest.quit()
+    lab.wait_for_release("disk")
+    word = lab.atsfs("handoff", here, "--here", "--ticket", ticket, check=False)
+    assert "has changed since" in word.stderr if writes_on else word.returncode == 0

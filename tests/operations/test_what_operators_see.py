@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from backups import atsfs, listed, receive, send, take, write_at
 from bare_qemu import blockdev
+from lab_host import RESTART
 from mounted import KiB, MiB, run
 from operations.test_limit import front_ends, make_image, seconds_for
 from operations.test_tenants import quota, sparse
@@ -40,6 +41,29 @@ def test_status_warns_until_a_guest_that_an_error_has_paused_goes_on(cast, cause
     lab.san.clear()
     assert guest.writes("B", offset)
     wait_until_gone(lab, "guests_wait")
+
+
+def test_status_remembers_a_paused_guest_through_restarts_until_it_goes_on(cast):
+    def waits():
+        return any(row["waited_seconds"] for row in top(lab)["images"])
+
+    lab = cast.lab(hosts=1, **QUICK_BEATS)
+    host, = lab.hosts
+    image = sparse(host.mount / "acme/web.raw")
+    lab.wait_for_release("acme/web.raw")
+    guest = cast.qemu(blockdev(image))
+    assert guest.writes("A", 0)
+    guest.qmp("stop")
+    quota(lab, image.parent, "1M")
+    offset = next(block * MiB for block in range(2, 200) if not guest.writes("B", block * MiB))
+    for _ in range(2):
+        host.kill_daemon(RESTART).start()
+        wait_until(waits, "the paused guest to count", LONG)
+    assert "/acme/web.raw for " in wait_for_warning(lab, "guests_wait", host.mount)
+    quota(lab, image.parent, "off")
+    assert guest.writes("B", offset)
+    host.kill_daemon(RESTART).start()
+    assert not waits()
 
 
 @front_ends

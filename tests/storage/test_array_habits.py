@@ -121,6 +121,29 @@ def test_a_failing_port_fails_no_request(make_lab, no_fua):
     assert "sense 2/08/00, not ready: logical unit communication failure" in host.log_text()
 
 
+def test_a_lun_that_is_not_ready_at_any_port_is_not_called_damaged(make_lab):
+    lab = make_lab(hosts=1, size="16G", san_options={"portals": 2})
+    host = lab.hosts[0]
+    (host.mount / "disk").write_bytes(b"a" * 4096)
+    lab.san.fault("port-failure", op="read")
+    for number in range(20):
+        with pytest.raises(OSError) as failure:
+            (host.mount / f"unseen{number}").read_bytes()
+        assert not isinstance(failure.value, FileNotFoundError)
+    checked = lab.atsfs("check", host.mount, check=False)
+    assert checked.returncode and "not ready" in checked.stderr and "repair" not in checked.stdout
+    lab.san.clear()
+    assert (host.mount / "disk").read_bytes() == b"a" * 4096
+    assert not any(word in host.log_text() for word in ("damaged", "repair"))
+
+
+def test_a_sector_that_is_not_ready_by_itself_is_still_damage(make_lab):
+    """That is how LIO reports a bad one."""
+    lab = make_lab(hosts=0, size="16G")
+    lab.san.fault("port-failure", op="read", sectors="0+1")
+    assert "NOT consistent" in lab.atsfs("check", lab.url, check=False).stdout
+
+
 @pytest.mark.parametrize("alua", ["announced", "quiet"])
 @pytest.mark.parametrize("portal", [1, 2])
 def test_a_standby_port_is_named_and_fails_no_check(tmp_path, alua, portal):

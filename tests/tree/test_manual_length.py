@@ -8,7 +8,7 @@ import pytest
 from processes import ROOT
 
 BUDGETS = {
-    "CHANGELOG.md": 3250,
+    "CHANGELOG.md": 3330,
     "CONTRIBUTING.md": 660,
     "README.md": 1140,
     "SECURITY.md": 300,
@@ -17,7 +17,7 @@ BUDGETS = {
     "docs/backups.md": 870,
     "docs/filesystem.md": 1370,
     "docs/format.md": 7310,
-    "docs/guests.md": 2630,
+    "docs/guests.md": 2680,
     "docs/guide.md": 3120,
     "docs/known-issues.md": 5570,
     "docs/operations.md": 1150,

@@ -19,11 +19,11 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from . import definitions
-from .bases import objection_to_bases
+from .bases import ANOTHERS_XML, UNPROVEN, objection_to_bases
 from .commands import can_migrate, complaint_of
 from .domains import MARK_NAMESPACE, Mark, Process, written_images
 from .reverts import objection_to_revert
-from .saves import saved_mark
+from .saves import Save, find_save
 from .tpms import has_a_passing_state, with_lasting_state
 
 NOTES = Path("/run/libvirt/atsfs-arrivals")
@@ -95,7 +95,9 @@ def announce(event: str, xml: bytes) -> None:
     """For `migrate` and `restore`. It prints the XML with this host in its mark, so that the domain
     can move on as soon as it has arrived."""
     domain = ElementTree.fromstring(xml)
-    brought = saved_mark(domain.findtext("uuid")) if event == "restore" else Mark.of(domain)
+    brought, is_anothers = find_save(domain.findtext("uuid")) if event == "restore" else Save(Mark.of(domain))
+    if brought and is_anothers:
+        brought = Mark(volumes=brought.volumes, bases=dict.fromkeys(brought.bases, UNPROVEN))
     if brought:
         mark = Mark(bases=brought.bases)
         for disk, image in written_images(domain).items():
@@ -103,7 +105,8 @@ def announce(event: str, xml: bytes) -> None:
             if has_a_passing_state(domain, answer):
                 xml = with_lasting_state(xml)
         xml = with_mark(xml, mark)
-    sys.stdout.buffer.write(leave_a_new_note(xml, event=event, mark=brought and dataclasses.asdict(brought)))
+    sys.stdout.buffer.write(leave_a_new_note(xml, event=event, mark=brought and dataclasses.asdict(brought),
+                                             is_anothers=is_anothers))
 
 
 def vouch(event: str, mark: Mark | None, disk: str, image: str, answer: dict) -> str:
@@ -175,7 +178,7 @@ def prepare(name: str, domain: Element) -> None:
         if objection := vouch(note["event"], note["mark"] and Mark(**note["mark"]), disk, image, answer):
             may_be_a_boot = note["event"] == "migrate" and answer["volume"] and not answer["can_migrate"]
             if not may_be_a_boot:
-                sys.exit(objection)
+                sys.exit(f"{ANOTHERS_XML}. {objection}" if note.get("is_anothers") else objection)
             leave_note(name, objection=objection)
     if note.get("mark"):
         leave_note(name, **take_note(name), mark=note["mark"], is_restored=note["event"] == "restore")

@@ -9,7 +9,8 @@ from xml.etree.ElementTree import Element
 from .commands import ask_about_image, can_migrate
 from .domains import Mark, Process, path_of, written_images
 
-UNTOLD, LOST = "", "lost"
+UNTOLD, LOST, UNPROVEN = "", "lost", "unproven"
+ANOTHERS_XML = "this save's XML has been replaced, and does not show that it came from 'virsh save-image-dumpxml'"
 
 
 def backing_files(domain: Element) -> list[str]:
@@ -34,6 +35,8 @@ def objection_to(path: str, answer: dict, mark: Mark) -> str:
         return ""
     if seen is None:
         return f"{path}: the domain's XML does not say that this is its guest's backing file. Try again"
+    if seen == UNPROVEN:
+        return f"{path}: {ANOTHERS_XML}"
     present = ask_about_image(answer, "last_ticket")
     if not present:
         return f"{path}: the daemon cannot say who wrote it last. Try again"

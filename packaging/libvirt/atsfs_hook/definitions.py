@@ -9,6 +9,9 @@ The exception is recovery.py, which leaves these:
     HOST/NAME.failed     that start has failed, and HOST is where the domain was lost
     HOST/NAME.moved      another host has claimed it from HOST, whose own definition is out of date
 
+A daemon makes the empty file HOST/NAME.given before the domain's guest gets a file to write on a
+volume that has no such XML. It stops a recovery, until an XML has been kept that is later than that.
+
 Every change goes through a Life that was taken before its reason was known (lives.py).
 """
 
@@ -24,7 +27,8 @@ from .lives import Life
 
 DIRECTORY = ".domains"
 KEPT, STARTING, FAILED, MOVED = ".xml", ".starting", ".failed", ".moved"
-OUTDATED = ".outdated"
+OUTDATED, GIVEN = ".outdated", ".given"
+PAUSED = "trusted.atsfs.paused"  # an attribute of the XML, which needs no space
 
 
 @contextlib.contextmanager
@@ -55,11 +59,29 @@ def keep(mountpoint: str, host: str, name: str, xml: bytes, may_run: Callable[[]
         return inode
 
 
-def is_kept(mountpoint: str, host: str, name: str, inode: int) -> bool:
+def inode_of(mountpoint: str, host: str, name: str, kind: str) -> int | None:
     try:
-        return os.stat(f"{mountpoint}/{DIRECTORY}/{host}/{name}{KEPT}").st_ino == inode
-    except FileNotFoundError:
-        return False
+        return os.stat(f"{mountpoint}/{DIRECTORY}/{host}/{name}{kind}").st_ino
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+
+
+def is_kept(mountpoint: str, host: str, name: str, inode: int) -> bool:
+    return inode_of(mountpoint, host, name, KEPT) == inode
+
+
+def drop_given(mountpoint: str, host: str, name: str, inode: int) -> None:
+    Life(mountpoint, host).remove_inode(Path(host, name + GIVEN), inode)
+
+
+def note_pause(mountpoint: str, host: str, name: str, is_paused: bool) -> None:
+    """Only for `atsfs vm list`, so it needs no Life."""
+    with directory_on(mountpoint) as directory:
+        path = Path(directory, host, name + KEPT)
+        if is_paused:
+            os.setxattr(path, PAUSED, b"1")
+        elif PAUSED in os.listxattr(path):
+            os.removexattr(path, PAUSED)
 
 
 def outdate_unless_of(mountpoint: str, host: str, name: str, images: dict[str, str]) -> None:
@@ -98,7 +120,7 @@ def outdate_former_users(mountpoint: str, host: str, domain: Element,
 def drop(mountpoint: str, host: str, name: str) -> None:
     life = Life(mountpoint, host)
     with directory_on(mountpoint) as directory:
-        for kind in (KEPT, OUTDATED):  # in this order, since another domain may be outdating it
+        for kind in (KEPT, OUTDATED, GIVEN):  # in this order, since another domain may be outdating it
             life.remove(Path(directory, host, name + kind))
 
 

@@ -1,6 +1,7 @@
 """What libvirt says of a domain: its disks, its mark and its process."""
 
 import contextlib
+import hashlib
 import json
 import os
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ MARK_NAMESPACE = "urn:atsfs:libvirt:hosts"
 RESTART = "metadata/{urn:atsfs:libvirt:restart}restart"
 VIRSH = ["virsh", "--connect", "qemu:///system"]
 RUNNING = Path("/run/libvirt/qemu")
+PADDINGS = 4096
 
 
 @dataclass
@@ -28,6 +30,7 @@ class Mark:
     volumes: dict[str, str] = field(default_factory=dict)
     tickets: dict[str, str] = field(default_factory=dict)
     bases: dict[str, str] = field(default_factory=dict)  # see bases.py
+    length: int | None = None  # of the rest of the XML: see saves.py
 
     @staticmethod
     def of(domain: Element) -> "Mark | None":
@@ -35,7 +38,8 @@ class Mark:
         if element is None:
             return None
         texts = element.text, *map(element.get, ("volumes", "tickets", "bases"))
-        return Mark(*(json.loads(text or "{}") for text in texts))
+        hosts, volumes, tickets, bases = (json.loads(text or "{}") for text in texts)
+        return Mark(hosts, volumes, tickets, bases, json.loads(element.get("length", "null")))
 
     def add(self, disk: str, answer: dict, ticket: str | None) -> None:
         """`answer` is can_migrate()'s. A disk that is out of reach stays out, and so cannot arrive."""
@@ -47,7 +51,11 @@ class Mark:
             self.tickets[disk] = ticket
 
     def attributes(self) -> dict[str, str]:
-        return {name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases")}
+        """The padding gives a save's length a part in what its mark vouches for: see saves.py."""
+        digest = hashlib.sha256(json.dumps([self.tickets, self.bases], sort_keys=True).encode()).digest()
+        padding = int.from_bytes(digest, "big") % PADDINGS if self.tickets or self.bases else 0
+        return {**{name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases", "length")},
+                "padding": " " * padding}
 
     def text(self) -> str:
         return json.dumps(self.hosts)

@@ -1,7 +1,8 @@
 """Looks for a change of a lost domain's disks that its host died too soon to keep.
 
 libvirt calls no hook for such a change. A disk that was taken away shows in its lease (evidence.py).
-One that was added, or that another guest has held since, shows by the stamp in its ticket.
+One that was added, or that another guest has held since, shows by the stamp in its ticket. If it
+is on a volume that a recovery may be unable to search, a daemon has left a note (definitions.py).
 """
 
 import contextlib
@@ -9,7 +10,7 @@ import os
 from xml.etree.ElementTree import Element
 
 from .commands import can_migrate
-from .definitions import FAILED, KEPT, MOVED, OUTDATED, STARTING
+from .definitions import FAILED, GIVEN, KEPT, MOVED, OUTDATED, STARTING, inode_of
 from .domains import EXPORTS, shared_disks
 from .kept_domains import KeptDomain, ask, domains_of, hosts_with_definitions, states_of_hosts
 from .mounts import volumes_besides
@@ -108,4 +109,6 @@ def doubt_about(kept: KeptDomain, answers: dict[str, dict]) -> str:
         others = {path: stamp for path, stamp in stamps.items() if identity_of(path) not in own}
         if strays := files_of_no_domain(others, answers):
             return f"its guest may have been given {strays[0]}"
+    if inode_of(kept.mountpoint, kept.host, kept.name, GIVEN):
+        return "its guest was given a file on another volume"
     return ""

@@ -17,11 +17,12 @@ from xml.etree.ElementTree import Element
 from . import bases, definitions, resumer
 from .arrival import with_mark
 from .commands import ask_about_image, can_migrate, detach, stay_behind
-from .disk_lists import list_of, write_list
+from .disk_lists import list_of, records_of, write_list, write_records
 from .domains import (MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, is_arriving, read_status, running_names,
                       used_images, written_images)
 from .evidence import Evidence, Use, stamp_of, this_boot
 from .mounts import mounted_volumes
+from .saves import length_of_mark
 
 LABEL = "trusted.atsfs.domain"
 TICK_SECONDS = 0.1
@@ -69,6 +70,7 @@ def output_of(command: list[str]) -> bytes:
 def note_start(domain: Element, process: Process) -> None:
     """Does at once what a migration, a save or a new disk straight after the start would miss."""
     answers = {disk: can_migrate(image) for disk, image in written_images(domain).items()}
+    write_records(process, domain.findtext("name", ""), answers.values())
     write_list(process, answers.values())
     mark = Mark()
     for disk, answer in answers.items():
@@ -92,6 +94,9 @@ class Run:
         self.xml, self.xml_for = b"", b""  # to be kept, and the live XML from which that was made
         self.places: set[Place] = set()  # where it may have an XML
         self.kept: dict[Place, tuple[bytes, int]] = {}  # what was written, and its inode
+        self.given: dict[Place, int] = {}  # the inodes of the daemons' notes that are older than self.xml
+        self.length: int | None = None  # of that XML without its mark: see saves.py
+        self.pauses: dict[Place, tuple[bool, int | None]] = {}  # what was noted, and on which inode
         self.swept: set[Place] = set()  # where no other host has the XML any more
         self.arrived: set[str] = set()  # the disks whose tickets note_arrival() has looked at
         self.recheck_at = 0.0
@@ -109,10 +114,12 @@ class Run:
         known = {image: answer for image, answer in self.answers.items() if answer["volume"] is not None}
         if known.keys() != set(images.values()) or not self.xml_for:
             self.answers = {image: known.get(image) or can_migrate(image) for image in images.values()}
+            write_records(self.process, self.name, self.answers.values())
             write_list(self.process, self.answers.values())
         self.on_volumes |= {image for image, answer in self.answers.items() if answer["volume"]}
         self.note_disks(images)
-        mark, held, uses = Mark(bases=self.bases_as_seen(domain)), set(), {}
+        self.length = self.length or (Mark.of(domain) or Mark()).length
+        mark, held, uses = Mark(bases=self.bases_as_seen(domain), length=self.length), set(), {}
         for disk, image in images.items():
             guest, answer = self.guest_on(image), self.answers[image]
             mark.add(disk, answer, guest.get("ticket"))
@@ -132,6 +139,7 @@ class Run:
         if mark != Mark.of(domain):
             output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
+            self.note_pause(is_left_paused(status) or status.get("reason") == "ioerror")
             self.unlabel(set(used_images(domain)))
             self.keep_definition(domain, uses, held)
             self.label({image for image, answer in self.answers.items()
@@ -154,6 +162,15 @@ class Run:
                     del self.bases[path]  # the next daemon may have another socket
                 seen[key] = bases.as_seen_by(guest, earlier.get(key))
         return seen
+
+    def note_pause(self, is_paused: bool) -> None:
+        """A failure is tried again."""
+        for place in self.places:
+            due = is_paused, self.kept.get(place, (b"", None))[1]
+            if self.pauses.get(place) != due:
+                with contextlib.suppress(OSError):
+                    definitions.note_pause(*place, self.name, is_paused)
+                    self.pauses[place] = due
 
     def label(self, images: set[str]) -> None:
         """Only for `atsfs info`, so a failure does not matter."""
@@ -220,16 +237,33 @@ class Run:
                 del self.kept[place]
                 self.swept.discard(place)
         if is_due:
+            if self.find_given(held):  # as after a hot-plug that has failed
+                self.xml = b""
             self.recheck_at = time.monotonic() + RECHECK_SECONDS
+
+    def find_given(self, places: set[Place]) -> dict[Place, int]:
+        """One that cannot be seen now stays for later."""
+        found = {}
+        for place in places:
+            with contextlib.suppress(OSError):
+                if inode := definitions.inode_of(*place, self.name, definitions.GIVEN):
+                    found[place] = inode
+        return found
 
     def files_beyond(self, domain: Element, places: set[Place]) -> list[str]:
         """What QEMU has open for the disks of any XML that is dumped afterwards."""
         volumes = tuple(f"{mountpoint}/" for mountpoint in (*dict(places), *mounted_volumes()))
         paths = {path for path in self.process.open_files() if path.startswith(volumes)}
-        if paths - set(used_images(domain)):
+        if self.given or paths - set(used_images(domain)):
             # QEMU opens a new disk before libvirt names it. A marking waits for the end of that job.
             output_of(marking(domain, Mark.of(domain) or Mark()))
         return sorted(paths & self.process.open_files())
+
+    def dump(self, domain: Element) -> bytes:
+        """The XML that a save would have."""
+        xml = output_of(virsh(domain, "dumpxml", "--migratable", "--security-info"))
+        self.length = len(xml.rstrip()) - length_of_mark(xml)
+        return xml
 
     def keep_definition(self, domain: Element, uses: dict[str, Use], held: set[Place]) -> None:
         self.recheck(held)
@@ -239,9 +273,10 @@ class Run:
             had_one, self.has_a_resumer = self.has_a_resumer, resumer.asks_for_it(domain)
             if self.has_a_resumer and not had_one:
                 stay_behind("watch")
-        if places and not self.xml:
+        if (places or any(answer["volume"] for answer in self.bases.values())) and not self.xml:
+            self.given = self.find_given(places)
             self.open_files = self.files_beyond(domain, places)
-            xml = with_mark(output_of(virsh(domain, "dumpxml", "--migratable", "--security-info")), None)
+            xml = with_mark(self.dump(domain), None)
             if ElementTree.fromstring(xml).findtext("uuid") != domain.findtext("uuid"):
                 return  # it has ended, and virsh has taken its id for another's name
             self.xml = xml
@@ -253,6 +288,9 @@ class Run:
                 if place not in self.kept or self.kept[place][0] != text:
                     if inode := definitions.keep(*place, self.name, text, partial(self.may_run_at, place)):
                         self.kept[place] = text, inode
+                if place in self.given and self.kept.get(place, (b"",))[0] == text:
+                    definitions.drop_given(*place, self.name, self.given[place])
+                    del self.given[place]
         finally:  # on a full volume too
             for place in held - self.swept:
                 definitions.drop_elsewhere(*place, self.name, domain.findtext("uuid"), partial(self.holds_at, place))
@@ -279,6 +317,7 @@ class Run:
 
     def end(self) -> None:
         list_of(self.process).unlink(missing_ok=True)
+        records_of(self.process).unlink(missing_ok=True)
         self.drop_definitions(set(self.places))
 
 

@@ -3,7 +3,7 @@
 import json
 import os
 
-from .definitions import FAILED, OUTDATED, STARTING
+from .definitions import DIRECTORY, FAILED, OUTDATED, PAUSED, STARTING
 from .kept_domains import KeptDomain, ask, domains_of, hosts_with_definitions, states_of_hosts
 
 
@@ -14,6 +14,13 @@ def print_table(rows: list[list[str]]) -> None:
         print("".join(letter if letter.isprintable() else "?" for letter in line))
 
 
+def is_paused(kept: KeptDomain) -> bool:
+    try:
+        return PAUSED in os.listxattr(kept.path(f"{kept.mountpoint}/{DIRECTORY}"))
+    except FileNotFoundError:
+        return False
+
+
 def state_of(kept: KeptDomain, host_state: str | None, holders: set[str | None], is_lost: bool) -> str:
     if kept.kind == FAILED and kept.host not in holders:
         return "failed"
@@ -22,7 +29,7 @@ def state_of(kept: KeptDomain, host_state: str | None, holders: set[str | None],
     if kept.kind == OUTDATED:
         return "outdated"
     if kept.host in holders:
-        return "running" if host_state == "live" else "silent"
+        return "silent" if host_state != "live" else "paused" if is_paused(kept) else "running"
     if not any(holders) and not is_lost and any(use.ticket for use in kept.evidence().disks.values()):
         return "paused" if host_state == "live" else "lost"  # it has arrived, and has yet to run
     return "lost" if is_lost else "stopped"

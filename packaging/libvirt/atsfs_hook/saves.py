@@ -2,20 +2,37 @@
 
 `virsh restore --xml` shows the hook that XML instead, whose tickets may be a later guest's. libvirt
 does not name the file, but by then it has it open, or its helper for --bypass-cache has.
+
+`virsh save-image-define` replaces the save's own XML, but its header goes on showing how long the
+first was. A mark's length follows from its tickets, so it fits no other save, but for one in 4,096.
 """
 
 import contextlib
 import os
+import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
-from .domains import Mark
+from .domains import MARK_NAMESPACE, Mark
 
 MAGIC = b"LibvirtQemudSave"
-HEADER = struct.Struct("=16s4xI68x")  # the magic, and the length of the XML and its padding
+HEADER = struct.Struct("=16s4xI68x")  # the magic, and the length of the XML, a cookie and room for changes
+ROOM = 64 * 1024
+MARK = re.compile(rb'<([\w.-]+:hosts) [^>]*"' + MARK_NAMESPACE.encode() + rb'".*?</\1>', re.DOTALL)
+
+
+class Save(NamedTuple):
+    mark: Mark | None
+    is_anothers: bool = False  # that mark was not saved with this memory
+
+
+def length_of_mark(xml: bytes) -> int:
+    found = MARK.search(xml)
+    return len(found[0]) if found else 0
 
 
 def files_being_read() -> Iterator[Path]:
@@ -32,16 +49,28 @@ def files_being_read() -> Iterator[Path]:
                 yield path
 
 
-def domain_in(path: Path) -> Element | None:
+def judge(domain: Element, xml: bytes, spare_bytes: int) -> Save:
+    """An XML that has been edited passes if its mark says how long the rest was."""
+    mark = Mark.of(domain)
+    if not mark or spare_bytes == ROOM:
+        return Save(mark)
+    first_length = len(xml.rstrip()) + spare_bytes - ROOM
+    is_padded = domain.find(f"metadata/{{{MARK_NAMESPACE}}}hosts[@padding]") is not None  # or older than this rule
+    return Save(mark, is_padded and mark.length != first_length - length_of_mark(xml))
+
+
+def save_in(path: Path, uuid: str | None) -> Save | None:
     with contextlib.suppress(OSError, struct.error, ElementTree.ParseError), path.open("rb") as file:
         magic, length = HEADER.unpack(file.read(HEADER.size))
         if magic == MAGIC:
-            return ElementTree.fromstring(file.read(length).partition(b"\0")[0])
+            used = file.read(length).rstrip(b"\0")
+            xml = used.partition(b"\0")[0]
+            if (domain := ElementTree.fromstring(xml)).findtext("uuid") == uuid:
+                return judge(domain, xml, length - len(used) - 1)
     return None
 
 
-def saved_mark(uuid: str | None) -> Mark | None:
-    """None too if no save of that domain is open, or two that differ are."""
-    domains = [domain for path in files_being_read() if (domain := domain_in(path)) is not None]
-    marks = [Mark.of(domain) for domain in domains if domain.findtext("uuid") == uuid]
-    return marks[0] if marks and marks.count(marks[0]) == len(marks) else None
+def find_save(uuid: str | None) -> Save:
+    """It has no mark if no save of that domain is open, or two that differ are."""
+    saves = [save for path in files_being_read() if (save := save_in(path, uuid))]
+    return saves[0] if saves and saves.count(saves[0]) == len(saves) else Save(None)

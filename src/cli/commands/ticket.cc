@@ -70,6 +70,7 @@ Result<int> run(const Options& options) {
     return print(options, to_string(ticket_of(snapshot.id.identity)), nullptr);
   }
   if (options.last) return print_last(options, request);
+  request["for_a_save"] = !options.process;
   ASSIGN(const Json answer, call_through_restarts(options.image, request));
   ASSIGN(auto guests, field<std::vector<Json>>(answer, "guests"));
   ASSIGN(const Json guest, choose_guest(std::move(guests), options));
@@ -86,7 +87,7 @@ Result<int> run(const Options& options) {
         "it first, without QEMU's background-snapshot. For a migration, add --process",
         process, options.image);
   }
-  return print(options, *ticket, process);
+  return print(options, *ticket + guest.value("bases", ""), process);
 }
 
 Action define(CLI::App& app) {

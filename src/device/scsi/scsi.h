@@ -101,6 +101,7 @@ enum class Remedy {
 Remedy remedy_for(const Reply& reply);
 
 bool may_be_the_ports_fault(const Reply& reply);  // so that another port may carry it out
+bool is_not_ready(const Reply& reply);
 bool is_unit_attention(const Reply& reply);
 bool is_reset_notice(const Reply& reply);
 bool is_power_on_notice(const Reply& reply);

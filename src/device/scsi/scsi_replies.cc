@@ -124,6 +124,7 @@ bool may_be_the_ports_fault(const Reply& reply) {
   return remedy_for(reply) == Remedy::none &&
          (has_sense(reply, not_ready) || has_sense(reply, hardware_error));
 }
+bool is_not_ready(const Reply& reply) { return has_sense(reply, not_ready); }
 bool is_unit_attention(const Reply& reply) { return has_sense(reply, unit_attention); }
 bool is_allocating(const Reply& reply) {
   return has_sense(reply, not_ready) && reply.sense.code == space_allocation_in_progress;
