@@ -10,6 +10,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -94,6 +95,12 @@ class GuestDisk {
   // From a worker. What that cannot do goes to the core, and so to FrontEnd::serve(). Either way
   // the waiter is resumed once, on that worker, and never from inside this call.
   void start(Submission& submission);
+
+  // For a front end that outlasts the daemon. `keep` is called on the core, before the answer that
+  // pauses the guest and before the one that shows it going on.
+  using KeepFailures = std::function<void(std::optional<FailedRequests>)>;
+  void keep_failures(std::optional<FailedRequests> inherited, KeepFailures keep);
+
   // From `thread`.
   Task<Status> submit(ThreadId thread, GuestRequest& request, FrontEnd& front_end);
   // For a front end that has nothing to add.
@@ -106,19 +113,23 @@ class GuestDisk {
   void begin(Submission& submission, GuestRequest& request, Buffers data);
   void conclude(Submission& submission);
   Detached take_to_the_core(Submission& submission);
+  Detached save_failures_and_end(Submission& submission);
   Task<Status> serve_on_core(GuestRequest& request, FrontEnd& front_end);
   // Virtual for tests that have no volume. `request` is what `access` stands for.
   virtual void try_shortcut(const GuestRequest& request, GuestIo& access);
   Shortcut* shortcut_of(ThreadId worker);  // valid until that worker next asks
   void lend(std::shared_ptr<Shortcut> shortcut);
-  void count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
+  // These two return whether save_failures() is due.
+  bool count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
              const Status& status);
-  void watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
+  bool watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
                          const Status& status);
+  Task<> save_failures();
 
   ImageQueue& queue_;
   std::atomic<bool> is_a_guests_ = false;
   std::atomic<bool> has_failed_ = false;  // ever
+  KeepFailures keep_failures_;
   std::mutex lending_;
   std::shared_ptr<Shortcut> lent_;                               // the core changes it
   std::atomic<const Shortcut*> lent_address_ = nullptr;          // to notice that with no lock
