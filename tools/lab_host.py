@@ -206,9 +206,11 @@ class Host:
     def remove(self):
         """Leaves neither a process nor a mount."""
         self.kill()
+        # Without force, a child that waits for a page keeps the unmount waiting too (D16).
+        by_force = ["umount", "--force", "--lazy", "--no-canonicalize"]
         for path in exported_files(self.mount):
-            subprocess.run(["umount", "--lazy", "--no-canonicalize", path], check=True)
+            subprocess.run([*by_force, path], check=True)
         if device_number(self.mount):
-            subprocess.run(["fusermount3", "-uz", self.mount], check=True)
+            subprocess.run([*(by_force if os.geteuid() == 0 else ["fusermount3", "-uz"]), self.mount], check=True)
         if self.run_directory:
             remove_witness(self.run_directory)
