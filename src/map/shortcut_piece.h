@@ -4,7 +4,6 @@
 #pragma once
 
 #include "base/visit.h"
-#include "device/channel.h"
 #include "map/by_block.h"
 
 namespace atsfs {
