@@ -76,6 +76,38 @@ TEST(Visit, IsNotMadeByABusyWorker) {
   core.stop();
 }
 
+TEST(Visit, IsMadeByAWorkerUnderLoad) {
+  Core core;
+  EventLoop here;
+  here.lookout().poll_under_load();
+  for (const Instant far = here.now() + 1h; !here.lookout().may_be_under_load();)
+    here.lookout().note_request(far);
+  ASSERT_TRUE(here.lookout().is_busy());
+  const uint64_t steps = here.run(make_visits(core, here, 50));
+  core.stop();
+  EXPECT_EQ(core.steps, core.own_steps + steps);
+}
+
+// The loops stay awake for a moment after each crossing, so arrivals meet them in every state.
+TEST(Visit, NoArrivalIsLostAsALoopStopsPolling) {
+  constexpr int crossings = 3000;
+  Core core;
+  EventLoop here;
+  here.lookout().poll_under_load();
+  auto cross_and_return = [](EventLoop& there, EventLoop& worker) -> Task<int> {
+    int returns = 0;
+    for (; returns < crossings; ++returns) {
+      const Instant ends_soon = worker.now() - 400us + 1us * (returns % 100);
+      for (int request = 0; request < 128; ++request) worker.lookout().note_request(ends_soon);
+      co_await there.enter();
+      co_await worker.enter();
+    }
+    co_return returns;
+  };
+  EXPECT_EQ(here.run(cross_and_return(core.loop, here)), crossings);
+  core.stop();
+}
+
 Task<> cross(Core& core, EventLoop& here, int times) {
   for (; times > 0; --times) {
     co_await visit(core.loop, here);
