@@ -60,7 +60,6 @@ Task<> Station::close() {
   co_await tasks_.wait_until_fewer_than(1);
   loop_.forget(flush_.handle());
   turn_.reset();
-  plain_.clear();
 }
 
 void Station::on_ready(uint32_t) {
@@ -176,20 +175,19 @@ ImageQueue::Lane::Running Station::note_start(const Offer& offer) {
 }
 
 void Station::start_plain(const Offer& offer, Lane::Running running) {
-  if (offer.number >= plain_.size()) plain_.resize(offer.number + 1);
-  Plain& plain = plain_[offer.number];
+  Plain& plain = *new Plain;
   plain.station = this, plain.offer = offer, plain.running = running;
   if (offer.is_staged()) plain.data = as_iovec(hatch_.staged(offer));
   plain.waiter = plain.ended.set<&Plain::end>(&plain);
   device_.start(request_of(offer, {&plain.data, offer.is_staged() ? 1U : 0U}), thread_, plain);
 }
 
-void Station::end_plain(Plain& plain) {
+void Station::end_plain(std::unique_ptr<Plain> plain) {
   loop_.lookout().note_answer(loop_.now());
-  lane().note_end(plain.running);
-  if (const Answer answer = device_.answer_for(plain.status))
-    return conclude(plain.offer, {answer});
-  tasks_.spawn(repeat(plain.offer));
+  lane().note_end(plain->running);
+  if (const Answer answer = device_.answer_for(plain->status))
+    return conclude(plain->offer, {answer});
+  tasks_.spawn(repeat(plain->offer));
 }
 
 // If the ring proxy has ended, the request stays in the inflight table for the next.

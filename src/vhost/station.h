@@ -1,5 +1,5 @@
 // Runs the requests that a ring proxy offers to one thread, as fast as the guest's Lane allows. A
-// request whose data is on the stage, and a sync, need no coroutine, allocation or timer.
+// request whose data is on the stage, and a sync, need no coroutine, timer or call of malloc.
 //
 // Invariants:
 // - Offers are started in order. One that is not started can be withdrawn, and goes back into its
@@ -8,7 +8,6 @@
 #pragma once
 
 #include <bitset>
-#include <deque>
 
 #include "vhost/block_device.h"
 
@@ -31,8 +30,8 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   using Lane = ImageQueue::Lane;
   using Answer = BlockDevice::Answer;
 
-  struct Plain : Submission {
-    void end() { station->end_plain(*this); }
+  struct Plain : Submission, Pooled {
+    void end() { station->end_plain(std::unique_ptr<Plain>(this)); }
 
     Station* station = nullptr;
     Offer offer;
@@ -56,7 +55,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   void start(const Offer& offer, Instant now);
   Lane::Running note_start(const Offer& offer);
   void start_plain(const Offer& offer, Lane::Running running);
-  void end_plain(Plain& plain);
+  void end_plain(std::unique_ptr<Plain> plain);
 
   // How one attempt at a request has ended.
   struct Attempt {
@@ -91,7 +90,6 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   ImageQueue::Debt debt_;
   std::bitset<decltype(Channel::offers)::capacity> withdrawn_;
   Callback flush_;
-  std::deque<Plain> plain_;  // by number
   Signal copied_{loop_}, ended_{loop_};
   TaskGroup tasks_{loop_};
   std::array<uint16_t, max_queues> running_by_ring_{};

@@ -70,8 +70,8 @@ class FrontEnd:
     def _answered(self, ring=0):
         return struct.unpack_from("H", self.memory, ring * RING_BYTES + USED + 2)[0]
 
-    def succeeds(self, kind, address=BUFFER, length=0, seconds=50, offset=0):
-        """A request for the disk's bytes from `offset` on."""
+    def succeeds(self, kind, address=BUFFER, length=0, seconds=50, offset=0, copies=1):
+        """A request for the disk's bytes from `offset` on. Its copies come with the same kick."""
         struct.pack_into("IIQ", self.memory, HEADER, kind, 0, offset // 512)
         self.memory[STATUS] = 255
         data = [(address, length, NEXT | FILLED * (kind == READ))] if length else []
@@ -79,7 +79,7 @@ class FrontEnd:
         for index, link in enumerate(chain):
             struct.pack_into("QIHH", self.memory, CHAIN + 16 * index, *link, index + 1)
         struct.pack_into("QIHH", self.memory, 0, CHAIN, 16 * len(chain), TABLE, 0)
-        self._sent += 1
+        self._sent += copies
         struct.pack_into("H", self.memory, AVAILABLE + 2, self._sent)
         os.eventfd_write(self.kicks[0], 1)
         try:
