@@ -25,10 +25,10 @@ class Cost(NamedTuple):
 
 # Each of the two sleeps once before the request, and once while the array has it.
 BUDGETS = {
-    "read": Cost(calls=11, sleeps=4),
-    "overwrite": Cost(11, 4),
-    "first write": Cost(11, 4),
-    "batch of reads": Cost(64, 16),
+    "read": Cost(calls=9, sleeps=4),
+    "overwrite": Cost(9, 4),
+    "first write": Cost(9, 4),
+    "batch of reads": Cost(24, 8),
 }
 
 
