@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
 
 #include <cstring>
 
-#include "base/completion.h"
 #include "base/hooks.h"
 #include "fuse/request.h"
 
@@ -20,7 +20,7 @@ constexpr uint64_t max_lock_waits = 64;
 // Beyond so many, what is left of a thread's table is for the connections that have no request.
 constexpr uint64_t shared_buffers = KeptRequests::of_a_thread.buffers - 2 * max_connections;
 constexpr Duration patience_with_a_notice = 1s;
-constexpr Duration look_at_guests_interval = 500ms;
+constexpr Duration look_at_guests_interval = 500ms, look_without_epoll = 1ms;
 
 // flock and lockf ask to wait even when they unlock.
 bool waits_for_a_lock(const KeptRequests::Buffer& request) {
@@ -93,14 +93,13 @@ void FileConnection::move_to(ThreadId thread) {
 Task<> FileConnection::wake_reader() {
   const ThreadId there = thread_;
   if (there != the_core) co_await desks_[there.value].loop.enter();
-  if (thread_ == there && readable_) readable_->cancel();
+  if (thread_ == there && sleeper_) desk().loop.post(std::exchange(sleeper_, {}));
   queue_.lane(there).wake();
   if (there != the_core) co_await filesystem.host.loop().enter();
 }
 
 Task<> FileConnection::travel_to(ThreadId thread) {
-  if (readable_) readable_->release();
-  readable_.reset();
+  if (std::exchange(is_watched_, false)) desk().loop.unwatch(device(), *this);
   if (Desk& last = desk(); --last.connections == 0 && thread_ != the_core) {
     last.requests.drop_landing(thread_);
     last.requests.drop_idle();
@@ -130,8 +129,7 @@ Task<> FileConnection::read_requests(std::vector<KeptRequests::Kept> inherited) 
     }
     Lane& lane = queue_.lane(thread_);
     if (std::exchange(error, 0) == EAGAIN) {
-      if (!readable_) readable_.emplace(desk().loop.context(), device());
-      co_await completion([&](auto done) { readable_->async_wait(readable_->wait_read, done); });
+      co_await wait_for_a_request();
     } else if (!has_room()) {
       // Their lanes bound them, whatever they wait for.
       desk().requests.set_aside([](uint64_t) { return true; });
@@ -157,6 +155,17 @@ Task<> FileConnection::read_requests(std::vector<KeptRequests::Kept> inherited) 
   on_unmounted_();
 }
 
+// The last read has found none, so the next request is an edge.
+Task<> FileConnection::wait_for_a_request() {
+  if (!is_watched_) is_watched_ = desk().loop.watch(device(), EPOLLIN | EPOLLET, *this).has_value();
+  if (!is_watched_) co_return co_await desk().loop.sleep(look_without_epoll);
+  co_await started_by([this](std::coroutine_handle<> self) { sleeper_ = self; });
+}
+
+void FileConnection::on_ready(uint32_t) {
+  if (sleeper_) std::exchange(sleeper_, {}).resume();
+}
+
 bool FileConnection::has_room() const {
   const KeptRequests& requests = desk().requests;
   return requests.has_room() &&
@@ -171,7 +180,9 @@ bool FileConnection::may_read(const Lane& lane) const {
 int FileConnection::read_batch(Lane& lane) {
   const ThreadId here = thread_;
   KeptRequests& requests = desk().requests;
-  for (int left = batch_requests; left > 0 && !lane.is_turn_over() && may_read(lane); --left) {
+  // A lone request goes to the array before the read that finds no second.
+  const int most = running_ == 0 ? 1 : batch_requests;
+  for (int left = most; left > 0 && !lane.is_turn_over() && may_read(lane); --left) {
     const KernelWindow::Look look = window.begin_read([&] { return running_.load(); });
     KeptRequests::Buffer* const landed = requests.read(device(), here, number);
     if (!landed) {

@@ -11,7 +11,6 @@
 // - The kernel caches no page of it.
 #pragma once
 
-#include <asio/posix/stream_descriptor.hpp>
 #include <atomic>
 
 #include "fuse/connection.h"
@@ -31,7 +30,7 @@ struct Desk {
   TaskGroup serving{loop};
 };
 
-class FileConnection final : public Connection, WorkerPool::Queue {
+class FileConnection final : public Connection, WorkerPool::Queue, EventLoop::Watcher {
  public:
   struct Setup {
     ConnectionNumber number;
@@ -58,10 +57,13 @@ class FileConnection final : public Connection, WorkerPool::Queue {
   void move_to(ThreadId thread) override;
   ThreadId destination() const override { return destination_; }
 
+  void on_ready(uint32_t events) override;
+
   Desk& desk() const { return desks_[thread_.load().value]; }
   Task<> wake_reader();
   Task<> travel_to(ThreadId thread);
   Task<> read_requests(std::vector<KeptRequests::Kept> inherited);
+  Task<> wait_for_a_request();
   bool has_room() const;
   bool may_read(const Lane& lane) const;
   int read_batch(Lane& lane);
@@ -85,7 +87,8 @@ class FileConnection final : public Connection, WorkerPool::Queue {
   TaskGroup tasks_, notices_;
 
   // Its thread's.
-  std::optional<asio::posix::stream_descriptor> readable_;
+  bool is_watched_ = false;
+  std::coroutine_handle<> sleeper_;  // the reader, while it waits for the kernel
   ImageQueue::Debt debt_;
 };
 
