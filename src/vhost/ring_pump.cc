@@ -101,7 +101,7 @@ Result<bool> RingPump::take_one(Port& port, Outlet& outlet) {
   ASSIGN(const bool is_taken, port.ring->take(taken.chain));
   if (!is_taken) return false;
   outlet.free_numbers.pop_back();
-  ++running_;
+  ++taken_;
   port.running_repeats += is_a_repeat;
   taken.port = &port;
 
@@ -204,7 +204,7 @@ void RingPump::release(Outlet& outlet, Taken& taken) {
   if (offer.is_staged()) pages_in_use_ &= ~(first_pages(pages_for(offer.bytes)) << offer.staged_at);
   std::exchange(taken.port, nullptr)->running_repeats -= offer.is_a_repeat;
   outlet.free_numbers.push_back(offer.number);
-  --running_;
+  ++ended_;
   if (taken.chain.readable.capacity() + taken.chain.writable.capacity() > most_kept_pieces)
     taken.chain = {};
 }

@@ -40,7 +40,8 @@ class RingPump {
   // Asks for kicks and for the bell. False if there is work after all.
   bool prepare_to_sleep();
   void note_waking() { hatch_.head.proxy_sleeps.lower(); }
-  uint32_t running() const { return running_; }
+  uint32_t running() const { return taken_ - ended_; }
+  uint32_t ended() const { return ended_; }  // it wraps
 
  private:
   struct Taken {
@@ -78,7 +79,7 @@ class RingPump {
   std::vector<Outlet*> open_outlets_;
   std::vector<Port*> active_, with_new_answers_;
   Pages pages_in_use_ = 0;
-  uint32_t running_ = 0;
+  uint32_t taken_ = 0, ended_ = 0;
 };
 
 }  // namespace atsfs::vhost

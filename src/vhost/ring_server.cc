@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include <thread>
+
 #include "machine/cgroups.h"
 
 namespace atsfs::vhost {
@@ -163,9 +165,18 @@ bool RingServer::take_events(int timeout_ms) {
 }
 
 void RingServer::pump_until_called() {
-  do {
-    pump_.work();
-  } while (!take_events(pump_.prepare_to_sleep() ? -1 : 0));
+  for (bool is_called = false; !is_called;) {
+    const bool has_worked = pump_.work();
+    bool polls = false;
+    if (pump_.running() >= ProxyPolling::least_depth) {
+      const Instant now(std::chrono::steady_clock::now().time_since_epoch());
+      polls = polling_.goes_on(now, has_worked, pump_.ended());
+    } else {
+      polling_.note_stop();
+    }
+    if (polls && !has_worked) std::this_thread::yield();  // the guest may need this core
+    is_called = take_events(polls || !pump_.prepare_to_sleep() ? 0 : -1);
+  }
 }
 
 bool RingServer::pump_a_batch() {

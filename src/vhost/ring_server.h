@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/file_descriptor.h"
+#include "vhost/proxy_polling.h"
 #include "vhost/ring_pump.h"
 
 namespace atsfs::vhost {
@@ -41,6 +42,7 @@ class RingServer {
   std::unique_ptr<Mapping> inflight_area_;
   std::map<uint32_t, Port> ports_;
   RingPump pump_;
+  ProxyPolling polling_;
 };
 
 }  // namespace atsfs::vhost
