@@ -58,6 +58,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Searching a full volume](full-volume.md)
 - [Clones: making one, and reading through its origin](clones.md)
 - [Reading snapshots, and backups](backups.md)
+- [A clone is sent as its changes](streams-of-clones.md)
 - [Commands for snapshots: from any host, and safe to repeat](snapshot-commands.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
 - [Silent hosts are suspended, and can come back](suspension.md)

@@ -58,8 +58,7 @@ Result<ListedSnapshot> find_base_of(const ListedSnapshot& snapshot, const std::s
   const size_t at = text.rfind('@');
   if (at == text.npos || at == 0) return find_snapshot(snapshot.image, text.substr(at + 1));
   ASSIGN(ListedSnapshot base, find_snapshot(text));
-  std::error_code ignored;
-  if (std::filesystem::equivalent(base.image, snapshot.image, ignored)) return base;
+  if (are_under_one_mount(base.image, snapshot.image)) return base;
   return fail(Code::invalid, "{} and {} are snapshots of different images", text, snapshot.path());
 }
 
@@ -68,14 +67,22 @@ Result<std::vector<ChangedExtent>> list_changes(const ListedSnapshot& snapshot,
   using Extents = std::vector<std::tuple<uint64_t, uint64_t, bool>>;
   Json request = request_about(snapshot, "snapshot-changes");
   if (base) request["base"] = key_of(*base);
+  const bool is_of_another = base && base->id.file != snapshot.id.file;
+  if (is_of_another) request["base_inode"] = base->id.file.inode_number();
   Changes all;
-  while (all.end < snapshot.size) {
+  do {  // once even for an empty snapshot, to have its base checked
     request["offset"] = all.end;
-    ASSIGN(const Json part, call_through_restarts(snapshot.image, request));
+    const Result<Json> answer = call_through_restarts(snapshot.image, request);
+    if (is_of_another && failed_with(answer, Code::invalid)) {
+      return fail(Code::invalid,
+                  "{} and {} are snapshots of different images, and the first is not the origin",
+                  base->path(), snapshot.path());
+    }
+    ASSIGN(const Json part, answer);
     ASSIGN(const Extents extents, field<Extents>(part, "extents"));
     for (const auto& [offset, length, is_zero] : extents) all.add({offset, length, is_zero});
     ASSIGN(all.end, field<uint64_t>(part, "end"));
-  }
+  } while (all.end < snapshot.size);
   return std::move(all.extents);
 }
 

@@ -26,7 +26,8 @@ Result<std::vector<ListedSnapshot>> list_snapshots(const std::string& image,
 Result<ListedSnapshot> find_snapshot(const std::string& image, const std::string& name);
 // `text` is IMAGE@NAME.
 Result<ListedSnapshot> find_snapshot(const std::string& text);
-// Another snapshot of the same image, as IMAGE@NAME, @NAME or NAME.
+// Another snapshot of the same image, as IMAGE@NAME, @NAME or NAME. One of another image on that
+// volume is found too, and list_changes() refuses it unless it is the origin.
 Result<ListedSnapshot> find_base_of(const ListedSnapshot& snapshot, const std::string& text);
 
 // These two are as in image/snapshot_reader.h.

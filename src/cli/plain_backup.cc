@@ -184,6 +184,16 @@ Status mark_plain_backup(int file, const StreamHeader& header) {
   return fsync(file) == 0 ? ok() : fail_with_errno(Code::io, "cannot sync the image");
 }
 
+Status copy_plain_backup(const fs::path& path, int file, const StreamHeader& header) {
+  const FileDescriptor base(open(path.c_str(), O_RDONLY | O_NONBLOCK));
+  struct stat status;
+  if (!base || fstat(base.number(), &status) != 0)
+    return fail_with_errno(Code::not_found, "cannot open {}", path.string());
+  TRY(check_base(path, base.number(), header));
+  TRY(copy_sparsely(base.number(), file, status.st_size, [](CopyProgress) { return ok(); }));
+  return check_base(path, base.number(), header);  // which shows any change meanwhile
+}
+
 Status update_plain_backup(const fs::path& path, const LockedFile& file, IncomingStream& stream) {
   struct stat before;
   if (fstat(file.number(), &before) != 0) return fail_with_errno(Code::io, "cannot stat the image");

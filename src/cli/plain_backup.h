@@ -15,6 +15,8 @@ namespace atsfs::cli {
 
 // For a file that has just been given all of that stream.
 Status mark_plain_backup(int file, const StreamHeader& header);
+// Copies the backup at `path`, which must hold the stream's base, into the empty `file`.
+Status copy_plain_backup(const std::filesystem::path& path, int file, const StreamHeader& header);
 // `file` is from hold_alone(path).
 Status update_plain_backup(const std::filesystem::path& path, const LockedFile& file,
                            IncomingStream& stream);

@@ -75,6 +75,11 @@ Result<Json> call_with_an_aim(const std::filesystem::path& path, Json request) {
   return call_through_fences(path, std::move(request));
 }
 
+bool are_under_one_mount(const std::filesystem::path& one, const std::filesystem::path& other) {
+  const Result<MountEntry> first = find_mount(one), second = find_mount(other);
+  return first && second && first->control_socket() == second->control_socket();
+}
+
 Result<uint64_t> image_at(const std::filesystem::path& path) {
   TRY(file_at(path));
   return inode_at(path);

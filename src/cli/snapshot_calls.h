@@ -25,6 +25,8 @@ Result<SnapshotPath> parse_snapshot_path(const std::string& text);
 // A real file with the name IMAGE@NAME would be read in place of that snapshot.
 Status check_hides_no_snapshot(const std::filesystem::path& new_file);
 
+bool are_under_one_mount(const std::filesystem::path& one, const std::filesystem::path& other);
+
 // Like file_at(), but it refuses IMAGE@NAME, whose number is no file's.
 Result<uint64_t> image_at(const std::filesystem::path& path);
 

@@ -47,7 +47,8 @@ Task<Result<Json>> changes(ImageContext& context, FileId file, const Json& reque
   CO_ASSIGN(const uint64_t offset, field<uint64_t>(request, "offset"));
   std::optional<SnapshotId> base;
   if (request.contains("base")) {
-    CO_ASSIGN(base, snapshot_in(request, "base", file));
+    const uint64_t inode = field<uint64_t>(request, "base_inode").value_or(file.inode_number());
+    CO_ASSIGN(base, snapshot_in(request, "base", FileId::from_inode_number(inode)));
   }
   SnapshotReader reader(context, snapshot);
   CO_ASSIGN(const Changes found, co_await reader.changes(base, offset));

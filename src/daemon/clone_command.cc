@@ -65,8 +65,31 @@ Task<Result<Json>> clone(Host* host, Json request) {
   co_return Json::object();
 }
 
+Task<Result<Json>> clone_into_a_new_file(Host* host, Json request) {
+  SnapshotId snapshot;
+  CO_ASSIGN(const uint64_t image, field<uint64_t>(request, "inode"));
+  snapshot.file = FileId::from_inode_number(image);
+  CO_ASSIGN(snapshot.epoch.value, field<uint32_t>(request, "epoch"));
+  CO_ASSIGN(snapshot.identity.value, field<uint64_t>(request, "identity"));
+  CO_ASSIGN(std::string name, field<std::string>(request, "snapshot"));
+  CO_ASSIGN(const uint64_t directory, field<uint64_t>(request, "directory"));
+  CO_ASSIGN(const uint64_t into, field<uint64_t>(request, "into"));
+  const std::shared_ptr<Volume> volume = host->volume();
+  CO_TRY(co_await host->cap_watch().check_room_in(FileId::from_inode_number(directory),
+                                                  blocks_of_a_new_clone));
+  CO_ASSIGN(const std::unique_ptr<Handle> file,
+            co_await volume->open(FileId::from_inode_number(into)));
+  const Status status = co_await clone_into(volume->snapshots(), *file, snapshot, std::move(name));
+  (void)co_await file->close();
+  CO_TRY(status);
+  co_return Json::object();
+}
+
 }  // namespace
 
-void add_clone_command(Host& host) { host.add_command("clone", std::bind_front(clone, &host)); }
+void add_clone_command(Host& host) {
+  host.add_command("clone", std::bind_front(clone, &host));
+  host.add_command("clone-into", std::bind_front(clone_into_a_new_file, &host));
+}
 
 }  // namespace atsfs

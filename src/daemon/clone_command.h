@@ -1,4 +1,4 @@
-// The control socket's command "clone". cli/commands/clone.cc sends it.
+// The control socket's commands "clone" and "clone-into", for `atsfs clone` and `atsfs receive`.
 #pragma once
 
 #include "guest/host.h"

@@ -65,6 +65,7 @@ class SnapshotReader::Look {
   struct Seer {
     SnapshotRow row;
     Sight sight;
+    bool is_the_origin = false;  // whose size is not in `row`
   };
 
   static Result<Look> begin(std::shared_ptr<SnapshotView> view, SnapshotId id,
@@ -112,7 +113,11 @@ class SnapshotReader::Look {
   // An append can land beyond a snapshot's size, where its copies have only zeros. So all data
   // beyond the base's size counts as changed.
   Task<Result<Changes>> changes(LogicalBlock logical) {
-    const uint64_t size = own.row.size, base_size = other ? other->row.size : 0;
+    const uint64_t size = own.row.size;
+    uint64_t base_size = other ? other->row.size : 0;
+    if (other && other->is_the_origin) {
+      CO_ASSIGN(base_size, co_await view->size_of_the_origin());
+    }
     const bool has_grown = base_size < size && (!other || guard("data_beyond_the_base_is_new"));
     const LogicalBlock beyond = has_grown ? block_at(base_size) : logical_end;
     Changes found;
@@ -138,7 +143,13 @@ class SnapshotReader::Look {
   std::optional<Seer> other;
 
  private:
+  // While a clone has its origin, its epoch 0 has nothing but copies of that.
   Result<Seer> find(SnapshotId id) const {
+    if (id.file != view->root().file) {
+      if (view->root().origin != CloneOrigin{id.file, id.epoch})
+        return fail(Code::invalid, "the base is neither a snapshot of this image nor its origin");
+      return Seer{.sight = Sight::of(view->table(), {}), .is_the_origin = true};
+    }
     ASSIGN(SnapshotRow row, row_of(*view, id));
     return Seer{std::move(row), Sight::of(view->table(), id.epoch)};
   }

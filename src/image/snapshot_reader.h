@@ -32,7 +32,8 @@ class SnapshotReader {
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);
   Task<Result<uint64_t>> seek(uint64_t offset, bool for_data);
   // What must be written over `base`, once that has this snapshot's size, to make it this one. With
-  // no base that is all the data. `offset` is 0, or the end of the last part.
+  // no base that is all the data. A base of another file must be this clone's origin. `offset` is
+  // 0, or the end of the last part.
   Task<Result<Changes>> changes(std::optional<SnapshotId> base, uint64_t offset);
   // Whether the image differs from it. The caller must have kept writers out, and all that they
   // wrote must have been published.

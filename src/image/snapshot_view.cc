@@ -1,5 +1,7 @@
 #include "image/snapshot_view.h"
 
+#include "map/origin.h"
+
 namespace atsfs {
 namespace {
 
@@ -31,6 +33,11 @@ Task<Result<std::shared_ptr<SnapshotView>>> SnapshotView::load(ImageContext& con
   // The pages of a file that has been deleted meanwhile may be another's by now.
   CO_TRY(co_await read_linked_file(context.session, file));
   co_return fail(status.error());
+}
+
+Task<Result<uint64_t>> SnapshotView::size_of_the_origin() {
+  CO_TRY(co_await map_.origin()->open());
+  co_return map_.origin()->size();
 }
 
 LogicalBlock SnapshotView::skip_holes(LogicalBlock first) const {

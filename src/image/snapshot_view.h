@@ -20,6 +20,8 @@ class SnapshotView {
   const RootPage& root() const { return map_.root(); }
   const SnapshotTable& table() { return map_.epochs().table(); }
 
+  Task<Result<uint64_t>> size_of_the_origin();  // of a clone
+
   // `first`, or the next MiB that may have any version, or logical_end.
   LogicalBlock skip_holes(LogicalBlock first) const;
   // Likewise, for one that may have a version which not every viewer sees.

@@ -12,7 +12,8 @@ namespace atsfs {
 namespace {
 
 constexpr std::array<char, 8> stream_magic{'A', 'T', 'S', 'F', 'S', 'S', 'N', 'D'};
-constexpr uint32_t stream_version = 1;
+// An older atsfs would apply a clone's stream to the copy of its origin, so it must refuse that.
+constexpr uint32_t plain_version = 1, clones_version = 2;
 constexpr size_t header_bytes = 184, record_bytes = 40, checksum_bytes = sizeof(uint64_t);
 
 using PaddedName = std::array<char, max_snapshot_name_bytes + 1>;
@@ -49,7 +50,8 @@ StreamRecord StreamRecord::of_data(uint64_t offset, std::span<const uint8_t> dat
 
 Bytes StreamEncoder::encode(const StreamHeader& header) {
   const int64_t time = header.time.time_since_epoch().count();
-  return seal(header_bytes, checksum_, stream_magic, stream_version, header.mode, header.size, time,
+  const uint32_t version = header.is_of_a_clone ? clones_version : plain_version;
+  return seal(header_bytes, checksum_, stream_magic, version, header.mode, header.size, time,
               header.identity, header.base_identity, padded(header.name), padded(header.base_name));
 }
 
@@ -77,7 +79,7 @@ Status StreamDecoder::read_header() {
           name, base_name);
   if (magic != stream_magic) return fail(Code::damaged, "this is no stream from `atsfs send`");
   TRY(is_whole);
-  if (version != stream_version) {
+  if (version != plain_version && version != clones_version) {
     return fail(Code::unsupported,
                 "the stream has version {}: it is corrupt, or from a newer atsfs", version);
   }
@@ -85,9 +87,10 @@ Status StreamDecoder::read_header() {
   header_.time = WallTime(Duration(time));
   header_.name = unpadded(name);
   header_.base_name = unpadded(base_name);
-  const bool has_valid_base = header_.has_base()
-                                  ? check_snapshot_name(header_.base_name).has_value()
-                                  : header_.base_identity == SnapshotIdentity{};
+  header_.is_of_a_clone = version == clones_version;
+  const bool has_valid_base =
+      header_.has_base() ? check_snapshot_name(header_.base_name).has_value()
+                         : header_.base_identity == SnapshotIdentity{} && !header_.is_of_a_clone;
   const bool is_valid = header_.size <= max_versioned_bytes && header_.mode <= 0777 &&
                         check_snapshot_name(header_.name) && has_valid_base &&
                         name == padded(header_.name) && base_name == padded(header_.base_name);

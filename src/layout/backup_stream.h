@@ -17,6 +17,7 @@ struct StreamHeader {
   WallTime time;
   SnapshotIdentity identity, base_identity;
   std::string name, base_name;  // a full stream has no base
+  bool is_of_a_clone = false;   // the base is its origin, a snapshot of another image
 
   bool operator==(const StreamHeader&) const = default;
   bool has_base() const { return !base_name.empty(); }

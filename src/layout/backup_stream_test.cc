@@ -30,6 +30,15 @@ TEST(BackupStream, ComesBackAsItWasSent) {
   EXPECT_EQ(decode_stream(encode_stream(sample)), sample);
 }
 
+TEST(BackupStream, OfAClonesChangesHasAVersionOfItsOwnAndABase) {
+  WholeStream clone = sample;
+  clone.header.is_of_a_clone = true;
+  EXPECT_EQ(encode_stream(clone)[8], 2);
+  EXPECT_EQ(decode_stream(encode_stream(clone)), clone);
+  clone = {{.size = 1, .name = "n", .is_of_a_clone = true}, {{}}};
+  EXPECT_FALSE(decode_stream(encode_stream(clone)));
+}
+
 TEST(BackupStream, HasTheDocumentedBytes) {
   const Bytes bytes = encode_stream({header, {{}}});
   ASSERT_EQ(bytes.size(), 184 + 40);

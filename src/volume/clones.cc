@@ -19,27 +19,57 @@ struct SeenRow : SnapshotRow {
 
 class Cloning {
  public:
-  Cloning(Snapshots& snapshots, Directories& directories, CloneOrder order)
-      : snapshots_(snapshots), directories_(directories), order_(std::move(order)) {}
+  Cloning(Snapshots& snapshots, CloneOrder order)
+      : snapshots_(snapshots), order_(std::move(order)) {}
 
-  Task<Result<FileId>> run() {
+  Task<Result<FileId>> make(Directories& directories) {
     CO_TRY(check_snapshot_name(order_.snapshot));
     CO_TRY(check_name(order_.name));
-    CO_TRY(co_await check_name_is_free());
-    CO_ASSIGN(const SeenRow row, co_await look());
-    CO_TRY(co_await check_depth(row.images_origin));
-    CO_TRY(co_await make_room_for_snapshots(snapshots_.context(), blocks_of_a_new_clone));
+    CO_TRY(co_await check_name_is_free(directories));
+    CO_ASSIGN(const SeenRow row, co_await get_ready());
 
-    CO_ASSIGN(const OpenedFile made, co_await directories_.create_unnamed(order_.ownership));
-    const Status status = co_await turn_into_a_clone(*made.handle, row);
+    CO_ASSIGN(const OpenedFile made, co_await directories.create_unnamed(order_.ownership));
+    Status status = co_await turn_into_a_clone(*made.handle, row);
+    if (status) {
+      status = co_await directories.link(*made.handle, order_.directory, order_.name,
+                                         RenameMode::no_replace, order_.note);
+    }
     (void)co_await made.handle->close();  // a release that fails is finished in the background
     CO_TRY(status);
     co_return made.attributes.id;
   }
 
+  Task<Status> make_of(Handle& unnamed) {
+    CO_ASSIGN(const SeenRow row, co_await get_ready());
+    CO_ASSIGN(const bool is_done, co_await check_is_new(unnamed, {order_.image, row.epoch}));
+    if (!is_done) CO_TRY(co_await turn_into_a_clone(unnamed, row));
+    co_return co_await unnamed.publish();  // the origin has no record in the journal
+  }
+
  private:
-  Task<Status> check_name_is_free() {
-    const Result<Named> found = co_await directories_.lookup(order_.directory, order_.name);
+  Task<Result<SeenRow>> get_ready() {
+    CO_ASSIGN(SeenRow row, co_await look());
+    CO_TRY(co_await check_depth(row.images_origin));
+    CO_TRY(co_await make_room_for_snapshots(snapshots_.context(), blocks_of_a_new_clone));
+    co_return row;
+  }
+
+  // True if an earlier call has given it that origin.
+  Task<Result<bool>> check_is_new(Handle& handle, CloneOrigin origin) {
+    CO_ASSIGN(const FileRecords records, co_await read_file(session_, handle.id()));
+    const Error in_use{Code::invalid, "only a new and empty file can become a clone"};
+    if (!records.inode.name.empty() || !handle.image().is_writer()) co_return fail(in_use);
+    const RootPage& root = handle.image().content()->root();
+    auto is_none_or_ours = [&](CloneOrigin its) { return its == CloneOrigin{} || its == origin; };
+    const bool is_empty = root.live_blocks + root.discarded_blocks == 0 && root.planes == 0;
+    if (!is_empty || root.has_table || !is_none_or_ours(root.origin) ||
+        !is_none_or_ours(records.lease.origin))
+      co_return fail(in_use);
+    co_return root.has_origin();
+  }
+
+  Task<Status> check_name_is_free(Directories& directories) {
+    const Result<Named> found = co_await directories.lookup(order_.directory, order_.name);
     if (found) co_return fail(name_is_taken());
     co_return failed_with(found, Code::not_found) ? ok() : fail(found.error());
   }
@@ -118,13 +148,10 @@ class Cloning {
     const CloneOrigin origin{order_.image, row.epoch};
     CO_TRY(co_await give_it_room(handle, row.size));
     CO_TRY(co_await keep_alive(handle, origin));
-    CO_TRY(co_await lay_over(handle, origin));
-    co_return co_await directories_.link(handle, order_.directory, order_.name,
-                                         RenameMode::no_replace, order_.note);
+    co_return co_await lay_over(handle, origin);
   }
 
   Snapshots& snapshots_;
-  Directories& directories_;
   HostSession& session_ = snapshots_.context().session;
   const CloneOrder order_;
 };
@@ -132,8 +159,15 @@ class Cloning {
 }  // namespace
 
 Task<Result<FileId>> make_clone(Snapshots& snapshots, Directories& directories, CloneOrder order) {
-  Cloning cloning(snapshots, directories, std::move(order));
-  co_return co_await cloning.run();
+  Cloning cloning(snapshots, std::move(order));
+  co_return co_await cloning.make(directories);
+}
+
+Task<Status> clone_into(Snapshots& snapshots, Handle& unnamed, SnapshotId snapshot,
+                        std::string its_name) {
+  Cloning cloning(snapshots,
+                  {.image = snapshot.file, .snapshot = std::move(its_name), .meant = snapshot});
+  co_return co_await cloning.make_of(unnamed);
 }
 
 }  // namespace atsfs

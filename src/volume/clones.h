@@ -10,6 +10,8 @@
 
 namespace atsfs {
 
+class Handle;
+
 inline constexpr uint64_t blocks_of_a_new_clone = 2;  // its index
 
 struct CloneOrder {
@@ -25,5 +27,9 @@ struct CloneOrder {
 
 // For Snapshots::clone().
 Task<Result<FileId>> make_clone(Snapshots& snapshots, Directories& directories, CloneOrder order);
+// Makes a clone of an empty file that has never had a name, and that a program has open on this
+// host. It gives it no name. A call may be repeated until that program writes to the file.
+Task<Status> clone_into(Snapshots& snapshots, Handle& unnamed, SnapshotId snapshot,
+                        std::string its_name);
 
 }  // namespace atsfs

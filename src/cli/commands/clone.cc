@@ -3,7 +3,6 @@
 
 #include "cli/command.h"
 #include "cli/snapshot_calls.h"
-#include "machine/mount_table.h"
 
 namespace atsfs::cli {
 namespace {
@@ -28,9 +27,7 @@ Status add_ownership(const fs::path& image, const fs::path& directory, Json& req
 }
 
 Status check_is_one_volume(const fs::path& image, const fs::path& directory) {
-  ASSIGN(const MountEntry mount, find_mount(image));
-  const Result<MountEntry> other = find_mount(directory);
-  if (other && other->control_socket() == mount.control_socket()) return ok();
+  if (are_under_one_mount(image, directory)) return ok();
   return fail(Code::invalid,
               "a clone must be under its image's mount; 'atsfs cp' copies elsewhere");
 }

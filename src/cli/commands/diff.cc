@@ -36,7 +36,9 @@ Result<int> run(const Options& options) {
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("OLD", options->old_snapshot, "A snapshot, as IMAGE@OLD")->required();
-  app.add_option("NEW", options->new_snapshot, "Another of that image, as IMAGE@NEW")->required();
+  app.add_option("NEW", options->new_snapshot,
+                 "Another of that image, or one of a clone of OLD, as IMAGE@NEW")
+      ->required();
   app.add_flag("--json", options->json, "Print JSON");
   add_examples(app, {"atsfs diff /srv/vms/web.raw@monday /srv/vms/web.raw@tuesday --json"});
   return [options] { return run(*options); };

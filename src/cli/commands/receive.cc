@@ -26,6 +26,7 @@ constexpr Duration gap_between_attempts = 200ms;
 
 struct Options {
   std::string image;
+  std::optional<std::string> origin;
   bool force = false, progress = false;
 };
 
@@ -33,9 +34,54 @@ Status take_snapshot(const fs::path& path, int file, const StreamHeader& header)
   return create_snapshot_of(file, path.parent_path(), header.name, header.identity, header.time);
 }
 
-Status receive_new_image(const fs::path& path, IncomingStream& stream) {
+Result<ListedSnapshot> find_base(const std::string& image,
+                                 const std::vector<ListedSnapshot>& snapshots,
+                                 const StreamHeader& header) {
+  const auto base = std::ranges::find(snapshots, header.base_identity,
+                                      [](const ListedSnapshot& one) { return one.id.identity; });
+  if (base != snapshots.end()) return *base;
+  return fail(Code::invalid,
+              "the stream's base is a snapshot '{}' of which {} has no copy; compare `atsfs "
+              "snapshot list --json` on both sides, or send a full stream",
+              header.base_name, image);
+}
+
+// Gives the empty `file`, which is to have the name `path`, the content of the stream's base.
+Status begin_as_a_clone(const fs::path& path, int file, const std::string& origin,
+                        const StreamHeader& header) {
+  if (!find_mount(origin)) return copy_plain_backup(origin, file, header);
+  ASSIGN(const std::vector<ListedSnapshot> snapshots, list_snapshots(origin));
+  ASSIGN(const ListedSnapshot base, find_base(origin, snapshots, header));
+  if (!are_under_one_mount(origin, path.parent_path()))
+    return fail(Code::invalid, "a clone must be under the mount of its origin, {}", origin);
+  ASSIGN(const uint64_t directory, directory_at(path.parent_path()));
+  struct stat status;
+  if (fstat(file, &status) != 0) return fail_with_errno(Code::io, "cannot stat the new image");
+  const Json order{{"command", "clone-into"},
+                   {"inode", base.id.file.inode_number()},
+                   {"snapshot", base.name},
+                   {"epoch", base.id.epoch.value},
+                   {"identity", base.id.identity.value},
+                   {"directory", directory},
+                   {"into", status.st_ino}};
+  const Result<Json> answer = call_through_fences(path.parent_path(), order);
+  return answer ? ok() : fail(answer.error().code, "{}: {}", base.path(), answer.error().message);
+}
+
+Status check_origin_fits(const Options& options, const StreamHeader& header) {
+  if (header.is_of_a_clone == options.origin.has_value()) return ok();
+  if (options.origin)
+    return fail(Code::invalid, "this is no stream of a clone from its origin; leave out --origin");
+  return fail(Code::invalid,
+              "the stream has only a clone's changes from its origin '{}'; give --origin the image "
+              "that has received that snapshot",
+              header.base_name);
+}
+
+Status receive_new_image(const fs::path& path, IncomingStream& stream,
+                         const std::optional<std::string>& origin) {
   const StreamHeader& header = stream.header();
-  if (header.has_base()) {
+  if (header.has_base() && !origin) {
     return fail(Code::not_found, "there is no {}, and the stream has only what changed since '{}'",
                 path.string(), header.base_name);
   }
@@ -44,6 +90,7 @@ Status receive_new_image(const fs::path& path, IncomingStream& stream) {
   ASSIGN(const auto staged, StagedFile::create(path, header.mode | 0600));
   const int file = staged->descriptor();
   const bool is_on_a_volume = find_mount(path.parent_path()).has_value();
+  if (origin) TRY(begin_as_a_clone(path, file, *origin, header));
   TRY(stream.apply_to(file));
   TRY(is_on_a_volume ? take_snapshot(path, file, header) : mark_plain_backup(file, header));
   return staged->commit(false, [&] { return check_nobody_is_changing(path); });
@@ -57,19 +104,12 @@ Status check_fits(const std::string& image, const StreamHeader& header) {
   if (snapshots.size() >= max_snapshots)
     return fail(Code::too_large, "{} has too many snapshots; delete one", image);
   if (!header.has_base()) return ok();
-  const auto base = std::ranges::find(snapshots, header.base_identity,
-                                      [](const ListedSnapshot& one) { return one.id.identity; });
-  if (base == snapshots.end()) {
-    return fail(Code::invalid,
-                "the stream's base is a snapshot '{}' of which {} has no copy; compare `atsfs "
-                "snapshot list --json` on both sides, or send a full stream",
-                header.base_name, image);
-  }
-  ASSIGN(const bool has_changed, has_image_changed_since(*base));
+  ASSIGN(const ListedSnapshot base, find_base(image, snapshots, header));
+  ASSIGN(const bool has_changed, has_image_changed_since(base));
   if (!has_changed) return ok();
   return fail(Code::invalid,
               "{} has changed since the stream's base. `atsfs snapshot rollback {}` undoes that",
-              image, base->path());
+              image, base.path());
 }
 
 Status update_on_a_volume(const fs::path& path, const LockedFile& file, IncomingStream& stream) {
@@ -115,14 +155,17 @@ Result<int> run(const Options& options) {
   fcntl(STDIN_FILENO, F_SETPIPE_SZ, int(block_bytes));
   ASSIGN(const std::optional<StreamHeader> finished, finish_plain_backup(path, options.progress));
   ASSIGN(IncomingStream stream, IncomingStream::open(STDIN_FILENO, options.progress));
+  TRY(check_origin_fits(options, stream.header()));
   if (finished == stream.header()) {
     TRY(stream.skip());  // or its sender would fail
     return 0;
   }
   if (!fs::exists(fs::symlink_status(path, error))) {
-    TRY(receive_new_image(path, stream));
+    TRY(receive_new_image(path, stream, options.origin));
     return 0;
   }
+  if (options.origin)
+    return fail(Code::exists, "{} exists, and a clone's stream makes a new image", path.string());
   if (!fs::is_regular_file(path, error))
     return fail(Code::invalid, "{} is not a file", path.string());
   // Nothing in a full stream says whose image it is, so the name may be a slip.
@@ -140,9 +183,13 @@ Action define(CLI::App& app) {
   app.add_option("IMAGE", options->image,
                  "The file that is to have the snapshot's content, on any filesystem")
       ->required();
+  app.add_option("--origin", options->origin,
+                 "For the stream of a clone: the image that has received its origin")
+      ->type_name("IMAGE");
   app.add_flag("--force", options->force, "Let a full stream replace what an existing file holds");
   app.add_flag("--progress", options->progress, "Show progress even without a terminal");
-  add_examples(app, {"atsfs receive /backup/web.raw < /backup/web-tuesday.stream"});
+  add_examples(app, {"atsfs receive /backup/web.raw < /backup/web-tuesday.stream",
+                     "atsfs receive --origin /backup/debian.raw /backup/web.raw < web.stream"});
   return [options] { return run(*options); };
 }
 

@@ -113,6 +113,7 @@ Result<int> run(const Options& options) {
     if (base->id == snapshot.id) return fail(Code::invalid, "a snapshot cannot be its own base");
     header.base_identity = base->id.identity;
     header.base_name = base->name;
+    header.is_of_a_clone = base->id.file != snapshot.id.file;
   }
   const FileDescriptor file(open(snapshot.path().c_str(), O_RDONLY));
   struct stat status;
@@ -133,11 +134,14 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("SNAPSHOT", options->snapshot, "IMAGE@NAME")->required();
   app.add_option("-i,--incremental", options->base,
-                 "Send only what differs from this snapshot, which the receiver has")
+                 "Send only what differs from this snapshot, which the receiver has. "
+                 "For a clone it may be the origin, as IMAGE@NAME")
       ->type_name("OLD");
   app.add_flag("--progress", options->progress, "Show progress even without a terminal");
-  add_examples(app, {"atsfs send /srv/vms/web.raw@monday | atsfs receive /backup/web.raw",
-                     "atsfs send -i monday /srv/vms/web.raw@tuesday > /backup/web-tuesday.stream"});
+  add_examples(app,
+               {"atsfs send /srv/vms/web.raw@monday | atsfs receive /backup/web.raw",
+                "atsfs send -i monday /srv/vms/web.raw@tuesday > /backup/web-tuesday.stream",
+                "atsfs send -i /srv/vms/debian.raw@ready /srv/vms/web.raw@monday > web.stream"});
   return [options] { return run(*options); };
 }
 
