@@ -14,6 +14,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [What keeping tenants apart costs](cost-of-ring-proxies.md)
 - [Why a takeover waits for what it cannot read](unreadable-at-a-takeover.md)
 - [A process for each socket's guest memory](tenants-apart.md)
+- [A ring proxy that takes requests by itself](ring-channels.md)
 - [What digests cost](cost-of-digests.md)
 - [Who meets a damaged slot](damaged-slots.md)
 - [What the fixes on the data path cost](cost-of-bounded-requests.md)
@@ -160,6 +161,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The memory of requests on the mount](request-memory.md)
 - [The memory of exports](export-memory.md)
 - [Capping an image](limits.md)
+- [One scheduler for the array](scheduler.md)
 - [Corking libiscsi's socket](iscsi-batching.md). **No longer holds.**
 - [How large a discard an export takes](discard-limit.md)
 - [At the limits of the format](beyond-48-hosts.md)
@@ -170,7 +172,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 ## The test equipment
 
-- [Keeping the benchmark fair](benchmark.md)
+- [Keeping the benchmark fair](benchmark.md), [an array that polls](mending-the-benchmark.md), and [where the time goes](where-the-time-goes.md)
 - [Where the number goes](the-number.md)
 - [What snapshots cost, on a quiet machine](cost-of-snapshots.md)
 - [Speed with the default settings, on a quiet machine](speed-with-defaults.md)

@@ -17,6 +17,7 @@
 #include "daemon/control_server.h"
 #include "daemon/rejoiner.h"
 #include "guest/host.h"
+#include "guest/image_shares.h"
 #include "machine/mount_table.h"
 
 namespace atsfs {
@@ -27,6 +28,7 @@ struct DaemonOptions {
   std::filesystem::path mountpoint;
   std::optional<size_t> workers;  // by default, as the machine suggests
   WorkerPool::Use use_of_workers = WorkerPool::Use::when_busy;
+  Duration wait_for_lun{};
   bool has_inherited_mount = false;
   bool is_supervised = false;  // somebody starts the next daemon when this one dies
   std::function<void()> on_ready;
@@ -69,6 +71,7 @@ class Daemon final : public Host {
   bool is_exported_to(Process process) override;
   bool awaits_its_writer(FileId file) override;
   bool has_writer_on_a_socket(FileId file) override;
+  std::filesystem::path control_socket() const override;
   void add_command(std::string name, ControlCommand command) override {
     control_.add_command(std::move(name), std::move(command));
   }
@@ -86,6 +89,7 @@ class Daemon final : public Host {
   EventLoop& loop_;
   DaemonOptions options_;
   WorkerPool workers_;
+  ImageShares shares_{*this, loop_};
   Activity activity_;
   CapWatch cap_watch_{*this, loop_};
   Rejoiner rejoiner_;

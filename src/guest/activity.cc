@@ -32,6 +32,7 @@ void LatencyHistogram::add(Duration took) {
 void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
                              ThreadId thread) {
   const auto index = size_t(operation);
+  if (operation <= Operation::write && limiter.brake.is_on()) limiter.brake.note_answer(took);
   {
     std::scoped_lock lock(mutex_);
     tallies_[index].add(bytes, took, succeeded);
@@ -44,26 +45,35 @@ void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took,
 }
 
 void Activity::Meter::add_delay(Operation operation, Duration delay) {
+  if (operation <= Operation::write) limiter.leave_out({.time = delay});
   std::scoped_lock lock(mutex_);
   tallies_[size_t(operation)].time += delay;
 }
 
-void Activity::Meter::note_failure(const GuestDisk& disk, Instant now, uint64_t offset) {
+bool Activity::Meter::note_failure(const GuestDisk& disk, FailedRequests failed) {
   std::scoped_lock lock(mutex_);
-  Failure& failure = failures_.try_emplace(&disk, now).first->second;
-  failure.last = now;
-  failure.offset = offset;
+  const auto [found, is_first] = failures_.try_emplace(&disk, failed);
+  found->second = {found->second.first, failed.last, failed.offset};
+  return is_first;
 }
 
 // What was under way as QEMU paused shows nothing. The repetition does, and any much later request.
-void Activity::Meter::note_success(const GuestDisk& disk, Instant began, uint64_t offset,
+bool Activity::Meter::note_success(const GuestDisk& disk, Instant began, uint64_t offset,
                                    uint64_t bytes) {
   std::scoped_lock lock(mutex_);
   const auto found = failures_.find(&disk);
-  if (found == failures_.end()) return;
-  const Failure& failure = found->second;
+  if (found == failures_.end()) return false;
+  const FailedRequests& failure = found->second;
   const bool is_the_repetition = began >= failure.last && failure.offset - offset < bytes;
-  if (is_the_repetition || began >= failure.last + shortest_long_wait) failures_.erase(found);
+  const bool has_gone_on = is_the_repetition || began >= failure.last + shortest_long_wait;
+  if (has_gone_on) failures_.erase(found);
+  return has_gone_on;
+}
+
+std::optional<FailedRequests> Activity::Meter::failures_of(const GuestDisk& disk) const {
+  std::scoped_lock lock(mutex_);
+  const auto found = failures_.find(&disk);
+  return found == failures_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Activity::Meter::forget_failure(const GuestDisk& disk) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "guest/total_limits.h"
 #include "layout/caps.h"
 #include "volume/volume.h"
 
@@ -15,18 +16,23 @@ struct Quota {
 };
 
 struct Inherited {
-  Caps caps;  // each from the nearest directory that has one
+  Caps caps;         // each from the nearest directory that has one
+  Tenant tenant;     // the nearest that has a weight
+  TotalLimit total;  // likewise
   std::vector<Quota> quotas;
   bool is_whole = true;        // or else a damaged directory may have more
   std::optional<Error> doubt;  // if that directory may be a tenant's: why nothing may grow
 };
 
 // What a file or a directory has of its own. 0 is none.
-Task<Result<Caps>> read_caps(Volume& volume, FileId file);
+Task<Result<Caps>> read_caps(Volume& volume, FileId file, const char* xattr = caps_xattr);
 Task<Result<uint64_t>> read_quota(Volume& volume, FileId directory);
+Task<Result<uint32_t>> read_weight(Volume& volume, FileId directory);
 
 class DirectoryPolicies {
  public:
+  static constexpr Duration freshness = 2s;
+
   explicit DirectoryPolicies(Runtime& runtime) : runtime_(runtime) {}
 
   // A file with no name counts as lying in `made_in`.
@@ -39,8 +45,9 @@ class DirectoryPolicies {
   struct Directory {
     Instant read_at;
     FileId parent;
-    Caps caps;
+    Caps caps, total;
     uint64_t quota = 0;
+    uint32_t weight = 0;
     bool is_whole = true;
   };
 

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -31,6 +32,7 @@ struct GuestRequest {
   Buffers data;
   // In place of `data`, for a read that takes its memory late. Each is used only on its thread.
   LateBuffer *workers_memory = nullptr, *cores_memory = nullptr;
+  bool is_steady = false;  // nobody changes a write's data before it has ended, which saves a copy
   ZeroMode zero_mode = ZeroMode::punch;
   bool keeps_size = true;  // of a zeroing
   ThreadId origin;         // where it arrived, and so whose session should carry its data
@@ -57,6 +59,28 @@ class FrontEnd {
   ~FrontEnd() = default;
 };
 
+// A worker's request, from GuestDisk::start() until `waiter` is resumed. It belongs to the caller,
+// who can keep it in a table and use it again.
+class Submission {
+ public:
+  GuestRequest request;  // whose `origin` is the worker
+  FrontEnd* front_end = nullptr;
+  std::coroutine_handle<> waiter;  // or a Callback's handle
+
+  Status status;  // the outcome
+
+ private:
+  friend class GuestDisk;
+
+  void on_served();
+
+  GuestDisk* disk_ = nullptr;
+  GuestRequest* served_ = nullptr;  // `request`, or that of a caller of submit()
+  GuestIo access_;
+  Callback next_;
+  Instant started_;
+};
+
 // It is made and destroyed on the core, when no request is running.
 class GuestDisk {
  public:
@@ -68,26 +92,44 @@ class GuestDisk {
   // A front end asks this before it starts a request.
   ImageQueue& queue() const { return queue_; }
 
+  // From a worker. What that cannot do goes to the core, and so to FrontEnd::serve(). Either way
+  // the waiter is resumed once, on that worker, and never from inside this call.
+  void start(Submission& submission);
+
+  // For a front end that outlasts the daemon. `keep` is called on the core, before the answer that
+  // pauses the guest and before the one that shows it going on.
+  using KeepFailures = std::function<void(std::optional<FailedRequests>)>;
+  void keep_failures(std::optional<FailedRequests> inherited, KeepFailures keep);
+
   // From `thread`.
   Task<Status> submit(ThreadId thread, GuestRequest& request, FrontEnd& front_end);
   // For a front end that has nothing to add.
   Task<Status> submit(ThreadId thread, GuestRequest& request, Handle& handle);
 
  private:
-  Task<Status> serve_from_worker(ThreadId worker, GuestRequest& request, FrontEnd& front_end);
+  friend Submission;
+
+  Task<Status> serve_from_worker(GuestRequest& request, FrontEnd& front_end);
+  void begin(Submission& submission, GuestRequest& request, Buffers data);
+  void conclude(Submission& submission);
+  Detached take_to_the_core(Submission& submission);
+  Detached save_failures_and_end(Submission& submission);
   Task<Status> serve_on_core(GuestRequest& request, FrontEnd& front_end);
-  // Virtual for tests that have no volume.
-  virtual Task<Served> try_shortcut(ThreadId worker, GuestRequest& request);
-  std::shared_ptr<Shortcut> shortcut_of(ThreadId worker);
+  // Virtual for tests that have no volume. `request` is what `access` stands for.
+  virtual void try_shortcut(const GuestRequest& request, GuestIo& access);
+  Shortcut* shortcut_of(ThreadId worker);  // valid until that worker next asks
   void lend(std::shared_ptr<Shortcut> shortcut);
-  void count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
+  // These two return whether save_failures() is due.
+  bool count(GuestRequest& request, ThreadId thread, Instant started, Instant now,
              const Status& status);
-  void watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
+  bool watch_for_a_pause(const GuestRequest& request, Instant started, Instant now,
                          const Status& status);
+  Task<> save_failures();
 
   ImageQueue& queue_;
   std::atomic<bool> is_a_guests_ = false;
   std::atomic<bool> has_failed_ = false;  // ever
+  KeepFailures keep_failures_;
   std::mutex lending_;
   std::shared_ptr<Shortcut> lent_;                               // the core changes it
   std::atomic<const Shortcut*> lent_address_ = nullptr;          // to notice that with no lock

@@ -4,6 +4,8 @@
 // A request is never too large to go: it leaves a debt, and its line takes no other until that is
 // paid. Debts are paid in the order of their making, so lines take turns.
 //
+// The scheduler's Brake is kept here too, so that a front end has one thing to wait for.
+//
 // Invariants:
 // - In any span of time, lines that wait out their debts get what the caps allow for that span and
 //   for `burst`, and one request more each.
@@ -11,10 +13,12 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 
 #include "base/runtime.h"
 #include "layout/caps.h"
+#include "share/guest_rule.h"
 
 namespace atsfs {
 
@@ -27,12 +31,17 @@ class Limiter {
   struct Debt {
     Instant paid_at;
     uint64_t changes = 0;
+    LinePlace place = 0;
   };
 
-  // The only call that an image with no caps needs.
-  bool is_capped() const { return is_capped_.load(std::memory_order_relaxed); }
+  // Or held. It is the only call that any other image needs.
+  bool is_capped() const { return is_capped_.load(std::memory_order_relaxed) || brake.is_on(); }
   Caps caps() const;
   void set(Caps caps);
+  void adjust(Caps caps);  // as set(), but the debts stay, and some cap must too
+  // Each request is then also charged to `total`, which other images share. Null ends that.
+  void set_total(std::shared_ptr<Limiter> total);
+  bool has_limits() const { return is_capped_; }  // of either kind
   uint64_t changes() const { return changes_; }
 
   Debt charge(Instant now, uint64_t bytes);  // for one request
@@ -42,16 +51,41 @@ class Limiter {
   // Zero once it is paid.
   Duration next_wait(Debt debt, Instant now) const;
 
+  struct Charges {
+    uint64_t requests = 0, bytes = 0;
+    bool owes_for_requests = false, owes_for_bytes = false;  // now
+  };
+  Charges take_charges(Instant now);  // since the last call
+
+  // The rest is the core's, but for the Brake.
+  struct Traffic {
+    uint64_t requests = 0, bytes = 0;
+    Duration time{};
+  };
+  // The image's meter counts these too: a chore's request, and a wait for a debt.
+  void leave_out(Traffic traffic);
+  // What `metered` has gained since the last call, without those.
+  Traffic take_guests_traffic(Traffic metered);
+
+  Brake brake;
+  Tenant tenant;
+  Duration time_held{};  // in all
+
  private:
+  Instant paid_at() const { return std::max({requests_paid_at_, bytes_paid_at_, total_paid_at_}); }
   void count_time_in_debt(Instant now);
 
   std::atomic<bool> is_capped_ = false;
   std::atomic<uint64_t> changes_ = 0;
   mutable std::mutex mutex_;
   Caps caps_;
+  std::shared_ptr<Limiter> total_;
+  Charges charges_;
+  Instant total_paid_at_ = Instant::min();
   Instant requests_paid_at_ = Instant::min(), bytes_paid_at_ = Instant::min();
   Instant counted_until_;
   Duration time_in_debt_{};
+  Traffic accounted_;
 };
 
 }  // namespace atsfs

@@ -19,6 +19,8 @@ std::string name_of(Feature feature) {
       return "merging_down";
     case Feature::lone_pages:
       return "lone_pages";
+    case Feature::advice:
+      return "advice";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }
@@ -30,7 +32,7 @@ void play_a_newer_version() { plays_newer = true; }
 
 Features Features::released() {
   return of_the_format() | of(Feature::dated_sizes) | of(Feature::merging_down) |
-         of(Feature::lone_pages);
+         of(Feature::lone_pages) | of(Feature::advice);
 }
 
 Features Features::of_this_program() {

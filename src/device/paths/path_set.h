@@ -57,6 +57,7 @@ class PathSet {
   size_t share_keys(KeyCensus census);
 
   size_t workers() const { return workers_.size(); }
+  WorkerChannel* visitors_channel();  // none, unless a worker is visiting the core
   Channel& channel(ThreadId worker) { return channels_.at(worker.value - 1); }
   bool has_session(ThreadId worker) { return link_of(worker) != nullptr; }
   // Lends the workers their sessions, if those may carry changes.
@@ -93,6 +94,7 @@ class PathSet {
   const std::unique_ptr<PathSource> source_;
   const bool workers_share_all_paths_;
   std::deque<WorkerChannel> channels_;
+  const size_t extra_on_demand_;
   Links links_;
   TaskGroup tasks_;
   SharedKeys shared_keys_;
