@@ -48,19 +48,24 @@ SCENARIO(a_busy_writer_does_not_starve_the_reader_of_a_snapshot) {
   stage.finish({});
 }
 
+// The larger change is filled upwards, and the smaller downwards. The first page moves in either.
 SCENARIO(a_reader_of_a_snapshot_follows_pages_that_the_collector_has_moved) {
-  BackupStage stage(small_cluster(seed, 2));
-  stage.must(stage.take("old"));
-  stage.must(stage.image.write(8 * page_bytes, page_bytes));
-  stage.must(stage.take("new"));
-  stage.must(stage.read("new"));
-  JournalledMap& map = *stage.image.handle().image().content()->map();
-  const Block block = map.loaded_versions({}).back().live_block();
-  stage.must(stage.snapshots.remove(stage.life(0), stage.image, "old"));
-  stage.wait_until([&] { return map.root().live_blocks == 2; }, "the older version is freed");
-  stage.cluster.array().poke(first_sector(block), Bytes(page_bytes));  // as its next owner would
-  stage.must(stage.read("new"), "P11");
-  stage.finish({});
+  for (const bool is_upwards : {true, false}) {
+    BackupStage stage(small_cluster(seed, 2));
+    stage.must(stage.take("old"));
+    stage.must(is_upwards ? stage.image.write(8 * page_bytes, 200 * page_bytes)
+                          : stage.image.write(0, page_bytes));
+    stage.must(stage.take("new"));
+    stage.must(stage.read("new"));
+    JournalledMap& map = *stage.image.handle().image().content()->map();
+    const Block block = map.loaded_versions({}).at(is_upwards ? 1 : 0).live_block();
+    stage.must(stage.snapshots.remove(stage.life(0), stage.image, "old"));
+    stage.wait_until([&] { return map.root().live_blocks == 2; }, "one version is freed");
+    require(map.loaded_versions({}).at(0).live_block() != block, "progress", "it was the other");
+    stage.cluster.array().poke(first_sector(block), Bytes(page_bytes));  // as its next owner would
+    stage.must(stage.read("new"), "P11");
+    stage.finish({});
+  }
 }
 
 // The append begins before the first cut, and moves the size after it.
