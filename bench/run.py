@@ -31,6 +31,7 @@ import scenarios_neighbours
 import scenarios_reserve
 import scenarios_sharing
 import scenarios_small_writes
+import scenarios_snapshot_costs
 import scenarios_snapshots
 import scenarios_tails
 import scenarios_time_spent
@@ -96,6 +97,9 @@ SCENARIOS = {
     "night": (scenarios_snapshots.night, FRONT_ENDS, LATENCIES),
     "volume-fills": (scenarios_snapshots.volume_fills, ["fuse"], LATENCIES),
     "send": (scenarios_backups.send, ["fuse"], LATENCIES),
+    "deletion": (scenarios_snapshot_costs.deletion, ["fuse"], LATENCIES),
+    "large-week": (scenarios_snapshot_costs.large_week, ["fuse"], LATENCIES),
+    "clone-streams": (scenarios_snapshot_costs.clone_streams, ["fuse"], ["200us"]),
     "slow-zeroing": (scenarios_tails.slow_zeroing, FRONT_ENDS, ["200us"]),
     "first-use": (scenarios_reserve.first_use, ["fuse"], LATENCIES),
     "while-filling": (scenarios_reserve.while_filling, ["fuse"], LATENCIES),

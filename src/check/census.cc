@@ -103,14 +103,23 @@ Task<Status> Census::read_planes(const Root& root, Records records, FileCensus& 
   }
   CO_ASSIGN(const auto headers, co_await read_headers(reader_, root, records));
   for (const Header& header : headers) note_page(header, {}, index_blocks, result);
+  CO_ASSIGN(const Uses uses, co_await read_uses(reader_, root));
+  for (const MapPage<LeafUse>& page : uses.pages) {
+    result.use_version += page.version;
+    if (page.mirror == Mirror::lost) {
+      result.lost_use_page = page.address.copies[0];
+    } else {
+      note_page(page, {}, index_blocks, result);
+    }
+  }
   for (uint32_t stretch = 0; stretch < max_wide_stretches; ++stretch) {
-    CO_TRY(co_await read_wide_stretch(headers, stretch, records, result));
+    CO_TRY(co_await read_wide_stretch(headers, uses, stretch, records, result));
   }
   co_return ok();
 }
 
-Task<Status> Census::read_wide_stretch(std::span<const Header> headers, uint32_t stretch,
-                                       Records records, FileCensus& result) {
+Task<Status> Census::read_wide_stretch(std::span<const Header> headers, const Uses& uses,
+                                       uint32_t stretch, Records records, FileCensus& result) {
   std::set<std::pair<LogicalBlock, Epoch>> versions;
   for (const Header& header : headers) {
     const FileIndex file = header.page.file.index;
@@ -120,6 +129,7 @@ Task<Status> Census::read_wide_stretch(std::span<const Header> headers, uint32_t
     for (const auto& leaf : leaves) {
       const LogicalBlock first = first_wide_logical(leaf.index);
       note_page(leaf, first, blocks, result);
+      if (uses.is_wrong_about(leaf)) result.wrongly_unused_at = first;
       for (uint32_t offset = 0; offset < wide_leaf_entries; ++offset) {
         const WideEntry& wide = leaf.page.entries[offset];
         if (wide.is_empty()) continue;

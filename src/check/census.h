@@ -35,7 +35,10 @@ struct FileCensus {
   bool journal_is_ahead = false;
   std::vector<BadPage> bad_pages;  // at most a few of each kind
   std::optional<Block> block_past_the_end;
-  std::optional<LogicalBlock> epoch_twice_at;  // a MiB with two versions of one epoch
+  std::optional<LogicalBlock> epoch_twice_at;     // a MiB with two versions of one epoch
+  std::optional<LogicalBlock> wrongly_unused_at;  // a leaf that the list of those in use lacks
+  uint64_t use_version = 0;
+  std::optional<Sector> lost_use_page;
   CloneOrigin origin;
   bool is_flattening = false;
   std::set<Epoch> origin_epochs;  // of its clonable and closing snapshots
@@ -71,8 +74,8 @@ class Census {
  private:
   Task<Status> read_map(FileId file, bool has_root, Records records, FileCensus& result);
   Task<Status> read_planes(const Root& root, Records records, FileCensus& result);
-  Task<Status> read_wide_stretch(std::span<const Header> headers, uint32_t stretch, Records records,
-                                 FileCensus& result);
+  Task<Status> read_wide_stretch(std::span<const Header> headers, const Uses& uses,
+                                 uint32_t stretch, Records records, FileCensus& result);
   // Counts a pair of map or index blocks, and returns whether their pages can be read.
   bool count_pair(FileIndex file, std::array<Block, 2> blocks, FileCensus& result);
   void count(FileIndex file, std::span<const MapEntry> entries, LogicalBlock first,

@@ -44,6 +44,21 @@ void judge_counters(FileIndex index, const FileCensus& file, const std::string& 
   }
 }
 
+void judge_use_of_leaves(FileIndex index, const FileCensus& file, const std::string& path,
+                         Findings& findings) {
+  if (file.wrongly_unused_at) {
+    findings.add({Problem::damaged_map, index.value, file.use_version},
+                 "the {} of {} lacks the one from MiB {}, so reads there can give older data",
+                 LeafUse::title, path, *file.wrongly_unused_at);
+  }
+  if (file.lost_use_page) {
+    findings.add({Problem::degraded_mirror, file.lost_use_page->value},
+                 "the {} of {} is damaged in both copies (sector {}), which costs only time; it is "
+                 "made again at its next change, or by --repair",
+                 LeafUse::title, path, *file.lost_use_page);
+  }
+}
+
 bool someone_will_tidy(const Journals& journals) {
   return journals.has_gaps() ||
          std::ranges::any_of(journals.registry().slots, [](const Found<SlotRecord>& slot) {
@@ -70,6 +85,7 @@ void judge_files(const Catalog& catalog, const Census& census, const Journals& j
       if (page.mirror == Mirror::lags && entry.lease && entry.lease->record.writer) continue;
       judge_page(page, path, look.findings);
     }
+    judge_use_of_leaves(index, file, path, look.findings);
     if (file.block_past_the_end) {
       look.findings.add({Problem::out_of_range, index.value, file.block_past_the_end->value},
                         "{} maps block {}, which is past the end of the volume", path,

@@ -125,6 +125,7 @@ class SnapshotReader::Look {
       logical =
           std::min(view->skip_unchanged(logical), view->skip_holes(std::max(logical, beyond)));
       if (logical >= block_after(size)) break;
+      co_await view->read_ahead(logical);
       CO_ASSIGN(const Versions all, co_await versions(logical));
       const bool has_origin = view->root().has_origin();
       if (all.empty() && !has_origin) continue;

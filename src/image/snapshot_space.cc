@@ -42,6 +42,7 @@ Task<Result<std::vector<uint64_t>>> space_freed_by_deleting(SnapshotView& view) 
   std::vector<uint64_t> bytes(without.size());
   for (LogicalBlock logical = view.skip_unchanged({}); logical < logical_end && !bytes.empty();
        logical = view.skip_unchanged(logical + 1)) {
+    co_await view.read_ahead(logical);
     CO_ASSIGN(const Versions versions, co_await view.versions(logical));
     if (versions.empty() || versions[0].plane == Plane{}) continue;
     const int64_t anyway = blocks_collected(versions, all);

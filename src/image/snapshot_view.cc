@@ -6,6 +6,7 @@ namespace atsfs {
 namespace {
 
 constexpr uint64_t work_between_yields = 512;
+constexpr uint32_t pages_to_read_ahead = 128;  // in all planes together
 
 Task<Result<FileRecords>> read_linked_file(HostSession& session, FileId file) {
   CO_ASSIGN(FileRecords records, co_await read_file(session, file));
@@ -43,6 +44,17 @@ Task<Result<uint64_t>> SnapshotView::size_of_the_origin() {
 LogicalBlock SnapshotView::skip_holes(LogicalBlock first) const {
   const LogicalBlock found = map_.skip_holes(first);
   return found < root().mapped_end ? found : logical_end;
+}
+
+Task<> SnapshotView::read_ahead(LogicalBlock logical) {
+  if (map_.is_loaded(logical)) co_return;
+  TaskGroup loads(runtime_);
+  for (uint32_t pages = 0; pages < pages_to_read_ahead && logical < logical_end;
+       pages += std::max<uint32_t>(root().planes, 4)) {
+    loads.spawn(map_.load(logical));
+    logical = skip_unchanged(wide_leaf_end(logical));
+  }
+  (void)co_await loads.join();
 }
 
 Task<Result<Versions>> SnapshotView::versions(LogicalBlock logical) {

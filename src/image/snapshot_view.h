@@ -30,6 +30,9 @@ class SnapshotView {
   }
   // A walk that calls this for each MiB does not keep the thread.
   Task<Result<Versions>> versions(LogicalBlock logical);
+  // For a walk by skip_unchanged(), before versions(): if that has to wait for a leaf, the next few
+  // come with it. Their failures show when they are needed.
+  Task<> read_ahead(LogicalBlock logical);
   // These include a clone's origin. They follow versions(), with no wait between.
   std::vector<PageSource> sources(const Sight& sight, LogicalBlock logical, PageRun pages) {
     return map_.loaded_sources(sight, logical, pages);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "layout/leaf_use.h"
 #include "layout/planes.h"
 #include "layout/snapshot_table.h"
 
@@ -32,6 +33,7 @@ Result<Stamped<Page>> decode_copy(std::span<const uint8_t> bytes, const Geometry
 
 bool RootPage::is_valid(const Geometry& geometry) const {
   const bool is_index_valid = planes <= max_planes &&
+                              use_pages <= (planes > 0 ? max_use_pages : 0) &&
                               (has_index() || (planes == 0 && !has_table)) &&
                               std::ranges::all_of(index_blocks, [&](Block block) {
                                 return block == Block{} || geometry.is_data_block(block);
@@ -98,6 +100,7 @@ template Result<ChosenPage<RootPage>> choose_copy(BothCopies, const Geometry&, P
 template Result<ChosenPage<LeafPage>> choose_copy(BothCopies, const Geometry&, PageAddress, FileId);
 template Result<ChosenPage<PlaneHeader>> choose_copy(BothCopies, const Geometry&, PageAddress,
                                                      FileId);
+template Result<ChosenPage<LeafUse>> choose_copy(BothCopies, const Geometry&, PageAddress, FileId);
 template Result<ChosenPage<WideLeaf>> choose_copy(BothCopies, const Geometry&, PageAddress, FileId);
 template Result<ChosenPage<SnapshotTable>> choose_copy(BothCopies, const Geometry&, PageAddress,
                                                        FileId);

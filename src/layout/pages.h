@@ -41,6 +41,7 @@ using LeafGroups = uint16_t;                     // a bit for each group of a st
 using Plane = Number<struct PlaneTag, uint8_t>;  // 0 is this map, and planes.h has the others
 
 inline constexpr uint8_t max_planes = 250;
+inline constexpr uint8_t max_use_pages = 3;  // see leaf_use.h
 
 inline constexpr uint32_t direct_entries = 256;
 inline constexpr uint32_t leaf_entries = 1000;
@@ -161,6 +162,8 @@ struct RootPage : Stretches<max_stretches> {
   uint32_t shrinks = 0;        // how often the size has fallen
   uint32_t past_requests = 0;  // no fewer than the table's `past` has ever been given
 
+  uint8_t use_pages = 0;  // with Feature::leaf_use: how many of those pages exist
+
   // A crash, or a full volume, can leave a file with only one. It then has no planes and no table.
   bool has_index() const { return index_block_count() == 2; }
   uint32_t index_block_count() const {
@@ -169,12 +172,15 @@ struct RootPage : Stretches<max_stretches> {
   // With it go the table and the planes.
   void drop_index_block(uint32_t copy) {
     index_blocks[copy] = {};
-    planes = 0;
+    planes = use_pages = 0;
     has_table = false;
   }
   PageAddress table_address() const { return PageAddress::within(index_blocks, 0); }
   PageAddress header_address(Plane plane) const {
     return PageAddress::within(index_blocks, plane.value);
+  }
+  PageAddress use_address(uint32_t page) const {
+    return PageAddress::within(index_blocks, max_planes + 1 + page);
   }
   bool has_origin() const { return origin != CloneOrigin{}; }
 
@@ -185,7 +191,7 @@ struct RootPage : Stretches<max_stretches> {
           self.last_writers_tenure);
     codec(self.index_blocks, self.planes, self.has_table, self.newest_epoch, self.origin,
           self.collection_due, self.is_flattening);
-    codec(self.reserved_end, self.shrinks, self.past_requests);
+    codec(self.reserved_end, self.shrinks, self.past_requests, self.use_pages);
   }
   bool is_valid(const Geometry& geometry) const;
   void resize(uint64_t next, bool counts_shrinks) {

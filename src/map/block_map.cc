@@ -254,7 +254,7 @@ Task<Status> BlockMap::write_new_pages(Lane lane) {
   for (;;) {
     std::vector<PageWrite> pages;
     leaves_.add_new_groups(pages, new_pages_per_batch);
-    wide_.add_new_pages(pages, new_pages_per_batch);
+    wide_.add_new_pages(pages, new_pages_per_batch, root_stored_.version);
     if (pages.empty()) co_return ok();
     PagesWritten progress;
     CO_TRY(co_await write_pages(commons_.session, pages, lane, progress));

@@ -68,12 +68,15 @@ class BlockMap {
     return wide_.visit_entries(thread, logical, visit);
   }
   WideEntry loaded_entry(Plane plane, LogicalBlock logical);  // on the core, after a load
-  // `first`, or the start of the next leaf that exists in that wide plane, or logical_end.
+  // `first`, or the start of the next leaf that may have an entry in that wide plane, or
+  // logical_end.
   LogicalBlock skip_absent_leaves(Plane plane, LogicalBlock first) const {
     return wide_.skip_absent_leaves(plane, first);
   }
   // The nearest of those, over all wide planes.
   LogicalBlock skip_absent_wide_leaves(LogicalBlock first) const;
+  // For the holder, after load(): lets all skip the wide leaves at `logical`, if they are empty.
+  void review_use(LogicalBlock logical) { wide_.review_use(wide_leaf_of(logical)); }
   // Where the next page of any plane begins, the origin's too, or logical_end.
   LogicalBlock next_leaf_after(LogicalBlock logical) const;
 
@@ -88,7 +91,8 @@ class BlockMap {
   // The root reflects `tenure`'s records before `end()`, which is called last.
   Task<> begin_checkpoint(Tenure tenure, std::function<Sequence()> end,
                           std::vector<PageWrite>& into);
-  // Writes the groups and headers that the checkpoint is the first to name, as empty pages. The
+  // Writes the groups and headers that the checkpoint is the first to name, as empty pages, and
+  // which leaves are in use. The
   // journal must be durable, and the checkpoint's pages must wait for this.
   Task<Status> write_new_pages(Lane lane);
   void finish_checkpoint(PagesWritten progress);

@@ -26,7 +26,7 @@ Leaves<Entries>::~Leaves() {
 
 template <typename Entries>
 bool Leaves<Entries>::is_blank(LeafIndex leaf) const {
-  if (!head_.has_leaf(leaf)) return true;
+  if (!head_.has_leaf(leaf) || (used_ && !used_->may_have_entries(leaf))) return true;
   auto found = blank_.find(stretch_of(leaf));
   return found != blank_.end() && found->second[offset_in_stretch(leaf)];
 }
@@ -74,8 +74,11 @@ Task<Status> Leaves<Entries>::read_run(LeafIndex first, LeafIndex wanted, Lane l
   for (LeafIndex leaf = first; leaf < first + run_leaves; ++leaf) {
     if (!is_loaded(leaf)) missing.push_back(leaf);
   }
+  ATSFS_ASSERT(!missing.empty());
+  first = missing.front();
   const PageAddress address = head_.leaf_address(first);
-  CO_ASSIGN(const PageCopies copies, co_await PageCopies::read(session, address, run_leaves, lane));
+  const uint32_t count = missing.back() - first + 1;
+  CO_ASSIGN(const PageCopies copies, co_await PageCopies::read(session, address, count, lane));
 
   commons_.cache.make_room(missing.size() * page_bytes);
   Status status;
@@ -136,11 +139,28 @@ Entries& Leaves<Entries>::change(LeafIndex index) {
   const auto [place, was_blank] = leaves_.try_emplace(index);
   Leaf& leaf = place->second;
   if (was_blank) blank_[stretch_of(index)].reset(offset_in_stretch(index));
+  if (was_blank && used_) leaf.stored.version = used_->version_of_unread(index);
   if (was_blank || leaf.in_line) commons_.cache.hold();
   if (leaf.in_line) commons_.cache.leave_line(*leaf.in_line);
   leaf.in_line.reset();
   if (!std::exchange(leaf.is_changed, true)) changed_.insert(index);
   return leaf.entries;
+}
+
+template <typename Entries>
+void Leaves<Entries>::remember_as_blank(LeafIndex index) {
+  if (head_.has_leaf(index) && !is_cached(index))
+    blank_[stretch_of(index)].set(offset_in_stretch(index));
+}
+
+template <typename Entries>
+std::optional<uint64_t> Leaves<Entries>::version_if_empty(LeafIndex index) const {
+  const auto found = leaves_.find(index);
+  if (found == leaves_.end())
+    return is_blank(index) ? std::optional(Page::first_version) : std::nullopt;
+  const Leaf& leaf = found->second;
+  const bool is_written = leaf.in_line || !guard("leaf_is_written_before_it_counts_as_empty");
+  return is_written && leaf.entries.is_empty() ? std::optional(leaf.stored.version) : std::nullopt;
 }
 
 template <typename Entries>

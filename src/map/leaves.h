@@ -14,7 +14,7 @@
 #include "base/threads.h"
 #include "map/leaf_entries.h"
 #include "map/map_cache.h"
-#include "map/page_io.h"
+#include "map/used_leaves.h"
 
 namespace atsfs {
 
@@ -27,21 +27,6 @@ struct MapCommons {
   Signal loaded{session.runtime()};
 };
 
-// Which version of a page is on the disk, and which copy its next write must begin with.
-struct StoredAs {
-  uint64_t version = 0;
-  uint8_t spare_copy = 0;
-
-  template <typename Page>
-  PageWrite next_write(const HostSession& session, const Page& page, PageAddress address) {
-    return page_write(session, page, address, ++version, spare_copy);
-  }
-  void note_write(PagesWritten progress) {
-    if (progress == PagesWritten::spare_copy) spare_copy ^= 1;
-    if (progress == PagesWritten::both_copies) spare_copy = 0;
-  }
-};
-
 // `Entries` is NarrowEntries or WideEntries.
 template <typename Entries>
 class Leaves final : LeafOwner {
@@ -49,7 +34,9 @@ class Leaves final : LeafOwner {
   using Page = Entries::Page;
 
   // `head` is the root or the plane's header, in which this adds groups.
-  Leaves(MapCommons& commons, Page::Head& head) : commons_(commons), head_(head) {}
+  // Only a wide plane has `used`.
+  Leaves(MapCommons& commons, Page::Head& head, const UsedLeaves* used = nullptr)
+      : commons_(commons), head_(head), used_(used) {}
   Leaves(const Leaves&) = delete;
   ~Leaves();
 
@@ -74,6 +61,10 @@ class Leaves final : LeafOwner {
   Task<Status> load(LeafIndex leaf, Lane lane);
   // Under the lock. The leaf must be loaded, and have its map blocks.
   Entries& change(LeafIndex index);
+  // Under the lock, before `used` stops saying that it is empty.
+  void remember_as_blank(LeafIndex index);
+  // Nothing unless it is known to be empty on the disk, and no write of it is to come.
+  std::optional<uint64_t> version_if_empty(LeafIndex index) const;
 
   // A checkpoint calls these in this order, and the two about new groups until none is due.
   bool has_changes() const { return !changed_.empty(); }
@@ -106,8 +97,9 @@ class Leaves final : LeafOwner {
 
   MapCommons& commons_;
   Page::Head& head_;
+  const UsedLeaves* const used_;
   std::unordered_map<LeafIndex, Leaf, Hash> leaves_;
-  // By stretch: leaves that are as their group began. They take no memory.
+  // By stretch: leaves that are as their group began, or were not in use. They take no memory.
   std::map<uint32_t, std::bitset<leaves_per_stretch>> blank_;
   std::set<LeafIndex> changed_, being_written_, runs_loading_;
   // By their first leaves: groups that are not yet on the disk, those of them in the checkpoint,

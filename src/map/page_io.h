@@ -47,6 +47,21 @@ PageWrite page_write(const HostSession& session, const Page& page, PageAddress a
 
 enum class PagesWritten { neither_copy, spare_copy, both_copies };
 
+// Which version of a page is on the disk, and which copy its next write must begin with.
+struct StoredAs {
+  uint64_t version = 0;
+  uint8_t spare_copy = 0;
+
+  template <typename Page>
+  PageWrite next_write(const HostSession& session, const Page& page, PageAddress address) {
+    return page_write(session, page, address, ++version, spare_copy);
+  }
+  void note_write(PagesWritten progress) {
+    if (progress == PagesWritten::spare_copy) spare_copy ^= 1;
+    if (progress == PagesWritten::both_copies) spare_copy = 0;
+  }
+};
+
 // The spare copies, a flush, the other copies, a flush. `progress` says how far it surely got.
 Task<Status> write_pages(HostSession& session, std::span<const PageWrite> pages, Lane lane,
                          PagesWritten& progress);

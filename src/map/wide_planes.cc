@@ -5,6 +5,15 @@
 #include "base/hooks.h"
 
 namespace atsfs {
+namespace {
+
+Task<Status> read_into(PageCopies& copies, HostSession& session, PageAddress first, uint32_t count,
+                       Lane lane) {
+  CO_ASSIGN(copies, co_await PageCopies::read(session, first, count, lane));
+  co_return ok();
+}
+
+}  // namespace
 
 Task<Status> WidePlanes::load_headers(Lane lane) {
   while (!has_headers()) {
@@ -25,17 +34,49 @@ Task<Status> WidePlanes::load_headers(Lane lane) {
 Task<Status> WidePlanes::read_headers(Lane lane) {
   HostSession& session = commons_.session;
   const uint32_t count = root_.planes;
-  CO_ASSIGN(const PageCopies copies,
-            co_await PageCopies::read(session, root_.header_address({1}), count, lane));
+  PageCopies copies, uses;
+  TaskGroup reads(session.runtime());
+  reads.spawn(read_into(copies, session, root_.header_address({1}), count, lane));
+  if (root_.use_pages > 0)
+    reads.spawn(read_into(uses, session, root_.use_address(0), root_.use_pages, lane));
+  CO_TRY(co_await reads.join());
   std::vector<std::unique_ptr<OnePlane>> found;
   for (uint32_t index = 0; index < count; ++index) {
     CO_ASSIGN(const auto chosen, copies.choose<PlaneHeader>(index, session.geometry(), root_.file));
-    found.push_back(std::make_unique<OnePlane>(commons_, chosen, OnePlane::Birth::over));
+    found.push_back(std::make_unique<OnePlane>(commons_, used_, chosen, OnePlane::Birth::over));
   }
   std::scoped_lock lock(commons_.mutex);
   ATSFS_ASSERT(planes_.empty());
   planes_ = std::move(found);
-  co_return ok();
+  const Status adopted = used_.adopt(uses, session.geometry(), root_,
+                                     std::bind_front(&WidePlanes::exists_in_any_plane, this));
+  if (!adopted) planes_.clear();
+  co_return adopted;
+}
+
+bool WidePlanes::exists_in_any_plane(LeafIndex leaf) const {
+  return std::ranges::any_of(planes_,
+                             [&](const auto& plane) { return plane->header.has_leaf(leaf); });
+}
+
+bool WidePlanes::keep_use_of(LeafIndex leaf) {
+  if (!used_.covers(leaf) && commons_.session.has(Feature::leaf_use))
+    used_.cover(leaf, root_, std::bind_front(&WidePlanes::exists_in_any_plane, this));
+  return used_.covers(leaf);
+}
+
+void WidePlanes::review_use(LeafIndex leaf) {
+  ATSFS_ASSERT(has_headers());
+  std::scoped_lock lock(commons_.mutex);
+  if (!keep_use_of(leaf)) return;
+  used_.mend_copies();
+  uint64_t latest = 0;
+  for (const auto& plane : planes_) {
+    const std::optional<uint64_t> version = plane->leaves.version_if_empty(leaf);
+    if (!version) return;
+    latest = std::max(latest, *version);
+  }
+  used_.note_empty(leaf, latest);
 }
 
 std::optional<WideEntry> WidePlanes::entry(ThreadId thread, Plane plane, LogicalBlock logical) {
@@ -67,7 +108,11 @@ LogicalBlock WidePlanes::skip_absent_leaves(Plane plane, LogicalBlock first) con
   const auto& stretches = header(plane);
   while (first < wide_end) {
     const LeafIndex leaf = wide_leaf_of(first);
-    if (stretches.has_leaf(leaf)) return first;
+    if (stretches.has_leaf(leaf) && used_.may_have_entries_in_group_of(leaf)) {
+      if (used_.may_have_entries(leaf)) return first;
+      first = wide_leaf_end(first);
+      continue;
+    }
     const bool has_no_group = stretches.leaf_groups[stretch_of(leaf)] == 0;
     first = first_wide_logical(has_no_group ? first_leaf(stretch_of(leaf) + 1)
                                             : first_of_group(leaf) + leaves_per_group);
@@ -84,7 +129,7 @@ void WidePlanes::apply(const JournalRecord& record, const RecordEffect& effect) 
   for (; root_.planes < record.plane.value; ++root_.planes) {
     const ChosenPage<PlaneHeader> empty{{.file = root_.file}, PlaneHeader::first_version};
     planes_.push_back(
-        std::make_unique<OnePlane>(commons_, empty, OnePlane::Birth::not_on_the_disk));
+        std::make_unique<OnePlane>(commons_, used_, empty, OnePlane::Birth::not_on_the_disk));
   }
   OnePlane& plane = at(record.plane);
   const LeafIndex leaf = wide_leaf_of(record.logical);
@@ -94,14 +139,21 @@ void WidePlanes::apply(const JournalRecord& record, const RecordEffect& effect) 
   } else if (record.change == Change::free_map_block) {
     plane.header.drop_map_block(record.map_block_index());
   } else {
+    if (keep_use_of(leaf)) {
+      if (!used_.may_have_entries(leaf)) {  // the rest of the step needs it loaded in every plane
+        for (const auto& each : planes_) each->leaves.remember_as_blank(leaf);
+      }
+      used_.note_change(leaf);
+    }
     WideEntries& entries = plane.leaves.change(leaf);
     entries.set(record.logical, effect.over(entries.at(record.logical)));
   }
 }
 
 bool WidePlanes::has_changes() const {
-  return std::ranges::any_of(
-      planes_, [](const auto& plane) { return plane->is_changed || plane->leaves.has_changes(); });
+  return used_.has_changes() || std::ranges::any_of(planes_, [](const auto& plane) {
+           return plane->is_changed || plane->leaves.has_changes();
+         });
 }
 
 Task<> WidePlanes::add_changed_leaves(std::vector<PageWrite>& into) {
@@ -113,6 +165,7 @@ Task<> WidePlanes::add_changed_leaves(std::vector<PageWrite>& into) {
 
 void WidePlanes::add_changed_headers(std::vector<PageWrite>& into) {
   using enum OnePlane::Birth;
+  used_.note_head_encoded(root_);
   for (Plane number{1}; number.value <= planes_.size(); ++number) {
     OnePlane& plane = at(number);
     plane.leaves.note_head_encoded();
@@ -124,7 +177,8 @@ void WidePlanes::add_changed_headers(std::vector<PageWrite>& into) {
   }
 }
 
-void WidePlanes::add_new_pages(std::vector<PageWrite>& into, size_t most) {
+void WidePlanes::add_new_pages(std::vector<PageWrite>& into, size_t most, uint64_t roots_version) {
+  used_.add_new_pages(commons_.session, root_, roots_version, into);
   for (Plane number{1}; number.value <= planes_.size(); ++number) {
     OnePlane& plane = at(number);
     plane.leaves.add_new_groups(into, most);
@@ -136,6 +190,7 @@ void WidePlanes::add_new_pages(std::vector<PageWrite>& into, size_t most) {
 }
 
 void WidePlanes::note_new_pages_written() {
+  used_.note_new_pages_written();
   for (const auto& plane : planes_) {
     plane->leaves.note_new_groups_written();
     if (plane->birth == OnePlane::Birth::being_written) plane->birth = OnePlane::Birth::over;
@@ -143,6 +198,7 @@ void WidePlanes::note_new_pages_written() {
 }
 
 void WidePlanes::finish_checkpoint(PagesWritten progress) {
+  used_.finish_checkpoint();
   for (const auto& plane : planes_) {
     plane->leaves.finish_checkpoint(progress);
     if (!std::exchange(plane->is_being_written, false)) continue;

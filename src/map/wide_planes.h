@@ -1,7 +1,7 @@
 // The wide planes of one file in memory: their headers and leaves. It is a part of BlockMap.
 //
 // Invariants:
-// - The headers are loaded together, before any leaf, and then stay.
+// - The headers are loaded together with the leaves' use, before any leaf, and then stay.
 // - A header that the root does not count is blank, whatever its place holds.
 // - Workers call only entry(). The core holds the lock while it changes what that reads.
 #pragma once
@@ -36,22 +36,26 @@ class WidePlanes {
   bool is_loaded(Plane plane, LogicalBlock logical) const;
   Task<Status> load(Plane plane, LogicalBlock logical, Lane lane);
 
-  // The next five need the headers.
+  // The next six need the headers.
   const Stretches<max_wide_stretches>& header(Plane plane) const;
-  // `first`, or the start of the plane's next leaf that exists, or logical_end.
+  // `first`, or the start of the plane's next leaf that may have an entry, or logical_end.
   LogicalBlock skip_absent_leaves(Plane plane, LogicalBlock first) const;
   bool is_cached(Plane plane, LogicalBlock logical) const;
-  // Under the lock. It changes a header or a leaf, and of the root only `planes`.
+  // Under the lock. It changes a header or a leaf, and of the root only its counts of planes and
+  // pages.
   void apply(const JournalRecord& record, const RecordEffect& effect);
   // The plane's header goes into the next checkpoint, changed or not.
   void rewrite_header(Plane plane) { at(plane).is_changed = true; }
+  // For the holder: if that leaf is empty in every plane, nobody need read it from now on.
+  void review_use(LeafIndex leaf);
 
   // As in Leaves.
   bool has_changes() const;
   Task<> add_changed_leaves(std::vector<PageWrite>& into);
   void add_changed_headers(std::vector<PageWrite>& into);
-  // Adds empty leaves and empty headers, for what the checkpoint is the first to name.
-  void add_new_pages(std::vector<PageWrite>& into, size_t most);
+  // Adds the leaves' use, and empty leaves and headers for what the checkpoint is the first to
+  // name.
+  void add_new_pages(std::vector<PageWrite>& into, size_t most, uint64_t roots_version);
   void note_new_pages_written();
   void finish_checkpoint(PagesWritten progress);
 
@@ -59,11 +63,12 @@ class WidePlanes {
   struct OnePlane {
     enum class Birth { not_on_the_disk, due, being_written, over };
 
-    OnePlane(MapCommons& commons, const ChosenPage<PlaneHeader>& chosen, Birth how_far)
+    OnePlane(MapCommons& commons, const UsedLeaves& used, const ChosenPage<PlaneHeader>& chosen,
+             Birth how_far)
         : header(chosen.page),
           stored{chosen.version, chosen.spare_copy},
           birth(how_far),
-          leaves(commons, header) {}
+          leaves(commons, header, &used) {}
 
     PlaneHeader header;
     StoredAs stored;
@@ -77,9 +82,13 @@ class WidePlanes {
     return plane.value <= root_.planes && logical < wide_end;
   }
   Task<Status> read_headers(Lane lane);
+  bool exists_in_any_plane(LeafIndex leaf) const;
+  // Under the lock. False if the volume or the file does without.
+  bool keep_use_of(LeafIndex leaf);
 
   MapCommons& commons_;
   RootPage& root_;
+  UsedLeaves used_;
   std::vector<std::unique_ptr<OnePlane>> planes_;  // from plane 1 on; none is ever removed
   bool are_headers_loading_ = false;
 };

@@ -55,6 +55,8 @@ Task<Result<std::vector<Suspect>>> find_suspects(const check::Reader& reader, Fi
   CO_TRY(co_await note_with_leaves(reader, root, suspects));
   CO_ASSIGN(const auto headers, co_await check::read_headers(reader, root, {}));
   for (const auto& header : headers) CO_TRY(co_await note_with_leaves(reader, header, suspects));
+  CO_ASSIGN(const check::Uses uses, co_await check::read_uses(reader, root));
+  for (const auto& page : uses.pages) note(page, suspects);
   if (root.page.has_table) {
     CO_ASSIGN(const auto table, co_await check::read_snapshot_table(reader, root));
     note(table, suspects);

@@ -23,6 +23,7 @@ def run_benchmark(*arguments):
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
         "fleet-trim,mass-delete,send,small-writes",
         "storm-snapshots,many-snapshots,night,volume-fills",
+        "deletion,large-week,clone-streams",
         "storm-clones,clone,many-clones,clone-reads",
         "one-image,pinned,sequential,trim,slow-zeroing,capped-zeroing",
         "time-spent,database,idle-guests",

@@ -87,6 +87,20 @@ TEST_F(WidePlanesOnDisk, ALostLeafSetsTheFileAside) {
   expect_a_repair_to_set_it_aside();
 }
 
+TEST_F(WidePlanesOnDisk, ALostListOfLeavesInUseCostsNoVersion) {
+  play_and_unmount();
+  garble(root().use_address(0));
+  EXPECT_THAT(problems(), testing::ElementsAre(Problem::degraded_mirror));
+  expect_a_repair_to_keep_every_version();
+}
+
+TEST_F(WidePlanesOnDisk, AListThatLacksALeafInUseSetsTheFileAside) {
+  play_and_unmount();
+  edit<LeafUse>(root().use_address(0), [](LeafUse& use) { use.remove({0}); });
+  EXPECT_THAT(problems(), testing::ElementsAre(Problem::damaged_map));
+  expect_a_repair_to_set_it_aside();
+}
+
 // A page of plane 1 or 2, or 0 for the root page; whether it is a leaf; and how many copies are
 // lost.
 class LostPageOfAPlane : public WidePlanesOnDisk,

@@ -4,6 +4,7 @@
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/leaf_use.h"
 #include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/snapshot_request.h"
@@ -58,7 +59,8 @@ constexpr std::array decoders{
     decode_as<Superblock>,   decode_as<SlotRecord>,  decode_as<EventRecord>, decode_as<JournalPage>,
     decode_as<RegionRecord>, decode_as<LeaseRecord>, decode_as<InodeRecord>, decode_as<XattrRecord>,
     decode_as<BucketRecord>, decode_as<RootPage>,    decode_as<LeafPage>,    decode_as<LockRecord>,
-    decode_as<PlaneHeader>,  decode_as<WideLeaf>,    decode_as_table,        decode_as_request};
+    decode_as<PlaneHeader>,  decode_as<WideLeaf>,    decode_as_table,        decode_as_request,
+    decode_as<LeafUse>};
 
 }  // namespace
 }  // namespace atsfs::fuzz

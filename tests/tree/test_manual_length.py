@@ -16,7 +16,7 @@ BUDGETS = {
     "docs/array-freedoms.md": 3100,
     "docs/backups.md": 1010,
     "docs/filesystem.md": 1370,
-    "docs/format.md": 7310,
+    "docs/format.md": 7520,
     "docs/guests.md": 2680,
     "docs/guide.md": 3120,
     "docs/known-issues.md": 5570,

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "check/reading/journals.h"
-#include "layout/planes.h"
+#include "layout/leaf_use.h"
 #include "layout/snapshot_table.h"
 
 namespace atsfs::check {
@@ -61,6 +61,21 @@ Task<Result<std::vector<LeafOf<WideLeaf>>>> read_leaves(const Reader& reader, co
 // Of every wide plane, in order.
 Task<Result<std::vector<Header>>> read_headers(const Reader& reader, const Root& root,
                                                Records records);
+// Which wide leaves the file says are empty. No journal bears on that.
+struct Uses {
+  std::vector<MapPage<LeafUse>> pages;
+
+  bool calls_empty(LeafIndex leaf) const;
+  // It calls that leaf empty, and the disk has something else there.
+  bool is_wrong_about(const LeafOf<WideLeaf>& leaf) const;
+};
+Task<Result<Uses>> read_uses(const Reader& reader, const Root& root);
+// Some of a stretch's leaves, without the journal's changes.
+using LeafFilter = std::function<bool(LeafIndex)>;
+Task<Result<std::vector<LeafOf<WideLeaf>>>> read_some_leaves(const Reader& reader,
+                                                             const Header& header, uint32_t stretch,
+                                                             LeafFilter is_wanted);
+
 // The root must say that there is one.
 Task<Result<MapPage<SnapshotTable>>> read_snapshot_table(const Reader& reader, const Root& root);
 

@@ -236,6 +236,8 @@ class MapPlanner {
     EntryCounts& counts;
     size_t& pages_changed;
     std::set<std::pair<LogicalBlock, Epoch>> versions;  // in the present stretch
+    Uses uses;
+    bool are_uses_wrong = false;
   };
 
   // A version that loses its block keeps its mask, so that older data does not show through it.
@@ -256,6 +258,11 @@ class MapPlanner {
     CO_ASSIGN(auto leaves, co_await read_leaves(wreck_.reader, header, stretch, walk.records));
     for (auto& leaf : leaves) {
       const WideLeaf before = leaf.page;
+      if (walk.uses.is_wrong_about(leaf)) {
+        walk.are_uses_wrong = true;
+        // Hosts may have given older data for its versions, or written under them.
+        walk.file.lost_data |= !std::ranges::all_of(leaf.page.entries, &WideEntry::is_empty);
+      }
       for (LogicalBlock logical = first_wide_logical(leaf.index);
            WideEntry & version : leaf.page.entries) {
         version = mended(walk, version, logical);
@@ -302,8 +309,12 @@ class MapPlanner {
     }
   }
 
-  Task<Status> plan_planes(PlaneWalk walk, const Root& root) {
+  // Returns whether the root has changed. The list of leaves in use is given up unless all is well,
+  // and the next holder makes another.
+  Task<Result<bool>> plan_planes(PlaneWalk walk, Root& root) {
     FileFate& file = walk.file;
+    const size_t changed_before = walk.pages_changed;
+    CO_ASSIGN(walk.uses, co_await read_uses(wreck_.reader, root));
     CO_ASSIGN(auto headers, co_await read_headers(wreck_.reader, root, walk.records));
     for (Header& header : headers) {
       const bool has_lost_a_block = mend_map_blocks(file, header.page);
@@ -318,7 +329,10 @@ class MapPlanner {
         CO_TRY(co_await plan_wide_stretch(walk, header, stretch));
       }
     }
-    co_return ok();
+    auto is_intact = [](const auto& page) { return page.mirror == Mirror::intact; };
+    const bool is_all_well = !walk.are_uses_wrong && walk.pages_changed == changed_before &&
+                             std::ranges::all_of(walk.uses.pages, is_intact);
+    co_return !is_all_well && std::exchange(root.page.use_pages, 0) != 0;
   }
 
   Task<Status> plan_file(FileFate& file) {
@@ -352,7 +366,9 @@ class MapPlanner {
         ++leaves_changed;
       }
     }
-    CO_TRY(co_await plan_planes({file, records, are_discards_freed, counts, leaves_changed}, root));
+    const PlaneWalk walk{file, records, are_discards_freed, counts, leaves_changed};
+    CO_ASSIGN(const bool has_lost_its_uses, co_await plan_planes(walk, root));
+    root_changed |= has_lost_its_uses;
     // An old leaf, such as an array may bring back, is given away only by the root's count.
     file.lost_data |= counts.live < root.page.live_blocks;
     CO_ASSIGN(const bool is_table_changed, co_await plan_table(file, root));

@@ -27,10 +27,10 @@ Task<Result<std::optional<MapEntry>>> first_page_in(const Reader& reader, const 
     CO_ASSIGN(table, co_await read_snapshot_table(reader, root));
   }
   const Sight sight = Sight::of(table.page, viewer);
-  CO_ASSIGN(auto headers, co_await read_headers(reader, root, {}));
-  for (Epoch newest; Header & header : headers) {
-    header.page.leaf_groups[0] &= group_bit({});
-    CO_ASSIGN(const auto leaves, co_await read_leaves(reader, header, 0, {}));
+  CO_ASSIGN(const auto headers, co_await read_headers(reader, root, {}));
+  const LeafFilter is_the_first = [](LeafIndex leaf) { return leaf == LeafIndex{}; };
+  for (Epoch newest; const Header& header : headers) {
+    CO_ASSIGN(const auto leaves, co_await read_some_leaves(reader, header, 0, is_the_first));
     if (leaves.empty()) continue;
     const WideEntry& version = leaves[0].page.entries[0];
     if (!version.mask.has(0) || !sight.has(version.epoch) || version.epoch < newest) continue;

@@ -10,6 +10,7 @@
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/leaf_use.h"
 #include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/snapshot_table.h"
@@ -76,7 +77,7 @@ class FormatDocument : public testing::Test {};
 using Kinds =
     testing::Types<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
                    InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage,
-                   PlaneHeader, WideLeaf, SnapshotTable, StatusPage, FileCount>;
+                   PlaneHeader, WideLeaf, LeafUse, SnapshotTable, StatusPage, FileCount>;
 TYPED_TEST_SUITE(FormatDocument, Kinds);
 
 TYPED_TEST(FormatDocument, GivesEveryFieldItsBytes) {

@@ -5,6 +5,7 @@
 #include "layout/bucket.h"
 #include "layout/file.h"
 #include "layout/journal.h"
+#include "layout/leaf_use.h"
 #include "layout/locks.h"
 #include "layout/region.h"
 #include "layout/snapshot_request.h"
@@ -245,11 +246,15 @@ struct Render {
             FIELD(is_flattening),
             FIELD(reserved_end),
             FIELD(shrinks),
-            FIELD(past_requests)};
+            FIELD(past_requests),
+            FIELD(use_pages)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
   static Json of(const PlaneHeader& record) {
     return {FIELD(file), FIELD(map_blocks), FIELD(leaf_groups)};
+  }
+  static Json of(const LeafUse& record) {
+    return {FIELD(file), FIELD(last_version), FIELD(groups)};
   }
   static Json of(const WideEntry& record) { return {FIELD(entry), FIELD(epoch), FIELD(mask)}; }
   static Json of(const WideLeaf& record) { return {FIELD(file), FIELD(entries)}; }
@@ -276,7 +281,7 @@ void with_kind(Magic magic, auto action) {
   try_each.template
   operator()<Superblock, SlotRecord, EventRecord, JournalPage, RegionRecord, LeaseRecord,
              InodeRecord, XattrRecord, BucketRecord, LockRecord, RootPage, LeafPage, PlaneHeader,
-             WideLeaf, SnapshotTable, StatusPage, FileCount>();
+             WideLeaf, LeafUse, SnapshotTable, StatusPage, FileCount>();
 }
 
 }  // namespace
@@ -297,7 +302,7 @@ std::string format_time(WallTime time) {
 
 bool lies_in_data_blocks(Magic magic) {
   return magic == LeafPage::magic || magic == PlaneHeader::magic || magic == WideLeaf::magic ||
-         magic == SnapshotTable::magic;
+         magic == LeafUse::magic || magic == SnapshotTable::magic;
 }
 
 std::optional<size_t> record_bytes(Magic magic) {

@@ -53,7 +53,7 @@ SCENARIO(an_operator_mends_every_kind_of_page_of_a_template) {
   const auto& map = *stage.image.handle().image().content()->map();
   const std::vector pages{root_address(stage.cluster.geometry(), stage.image_id.index),
                           map.root().table_address(), map.root().header_address({1}),
-                          map.header({1}).leaf_address({0})};
+                          map.header({1}).leaf_address({0}), map.root().use_address(0)};
   stage.close(stage.image);
   stage.cluster.run_for(3s);
   lose_each_copy_in_turn(stage, pages, seed, [&] { stage.must(stage.cluster.volume(2).mend()); });
