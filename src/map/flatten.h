@@ -13,7 +13,8 @@ namespace atsfs {
 bool depends_on_its_origin(JournalledMap& map, LogicalBlock logical);
 
 // Under a Pass. It never waits for space, and may meet a dry pool. It gives up with Code::not_ready
-// once `goes_on` says no.
+// once `goes_on` says no. A MiB of zeros, such as one that was reserved and never written, takes no
+// block.
 Task<Status> copy_from_origin(ImageContext& context, JournalledMap& map, LogicalBlock logical,
                               std::function<bool()> goes_on);
 

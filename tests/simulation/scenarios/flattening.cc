@@ -71,6 +71,22 @@ SCENARIO(a_flattened_clone_and_its_snapshots_need_no_origin) {
 }
 
 // The places lie at the edges of the root page, a leaf, a run of leaves, a group and a stretch.
+SCENARIO(a_flattening_gives_no_block_to_space_that_was_only_reserved) {
+  HeirStage stage(small_cluster(seed, 2));
+  stage.must(stage.image.reserve(0, 8 * block_bytes, false));
+  for (const uint64_t page : {pages_per_block / 2 + 1, pages_per_block - 1})
+    stage.must(stage.image.write(5 * block_bytes + page * page_bytes, page_bytes));
+  stage.must(stage.take("all"));
+  CheckedFile& clone = stage.clone(0, "clone", "all");
+  stage.must(stage.cluster.volume(1).snapshots().flatten(clone.id()));
+  stage.wait_until([&] { return stage.lease_of(clone.id()).origin == CloneOrigin{}; }, "its end");
+  const uint32_t blocks = stage.root_of(clone.id()).live_blocks;
+  require(blocks == 3, "P5", "the clone has {} blocks", blocks);
+  for (uint64_t block = 0; block < 8; ++block)
+    stage.must(clone.read(block * block_bytes, block_bytes), "P1");
+  stage.finish({});
+}
+
 SCENARIO(a_sparse_clone_of_clones_is_flattened_without_a_walk_over_its_holes) {
   ClusterOptions options = small_cluster(seed, 2);
   fit_array(options, 128);
