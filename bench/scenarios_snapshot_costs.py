@@ -136,7 +136,7 @@ def deletion(contest: Contest) -> None:
 def large_week(contest: Contest) -> None:
     """An aged image of 4 TiB has seven snapshots, between which the same 1,500 blocks were written."""
     days, writes, reads = contest.scaled((7, 1500, 1000), (2, 20, 20))
-    for subject in fresh_subjects(contest, hosts=2, percent_full=2):
+    for subject in fresh_subjects(contest, hosts=2, percent_full=90):
         dice, disk = random.Random(contest.round), Disk(subject.path(image_name(0), 0))
         size = disk.path.stat().st_size
         hot = dice.sample(range(size // MIB), writes)

@@ -199,7 +199,9 @@ SCENARIO(thirty_nights_with_crashes_keep_every_snapshot_and_leak_no_block) {
         stage.mount(host);
         host = 1 - host;
         file = &stage.move_to(host);
-        (void)stage.cluster.run(stage.snapshots.remove(stage.life(host), *file, *doomed));
+        const Status again =
+            stage.cluster.run(stage.snapshots.remove(stage.life(host), *file, *doomed));
+        require(again || failed_with(again, Code::not_found), "P11", "it cannot be deleted");
       }
       stage.tripwire.disarm();
       names.erase(doomed);
