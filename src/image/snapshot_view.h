@@ -20,6 +20,8 @@ class SnapshotView {
   const RootPage& root() const { return map_.root(); }
   const SnapshotTable& table() { return map_.epochs().table(); }
 
+  Task<Result<uint64_t>> size_of_the_origin();  // of a clone
+
   // `first`, or the next MiB that may have any version, or logical_end.
   LogicalBlock skip_holes(LogicalBlock first) const;
   // Likewise, for one that may have a version which not every viewer sees.
@@ -28,6 +30,9 @@ class SnapshotView {
   }
   // A walk that calls this for each MiB does not keep the thread.
   Task<Result<Versions>> versions(LogicalBlock logical);
+  // For a walk by skip_unchanged(), before versions(): if that has to wait for a leaf, the next few
+  // come with it. Their failures show when they are needed.
+  Task<> read_ahead(LogicalBlock logical);
   // These include a clone's origin. They follow versions(), with no wait between.
   std::vector<PageSource> sources(const Sight& sight, LogicalBlock logical, PageRun pages) {
     return map_.loaded_sources(sight, logical, pages);
