@@ -110,10 +110,12 @@ def all_chores(contest: Contest) -> None:
     """Their p99 while every host sends a backup, deletes a snapshot, flattens a clone and trims."""
     hosts = contest.scaled(12, 3)
     quiet: Streams = {host: {"quiet": QUIET} for host in range(hosts)}
+    setting = {"hosts": hosts, "images": 2, "array_options": ARRAY}
     for _ in contest.rounds():
         for name in contest.in_order([name for name in OURS if name in contest.options.subjects]):
-            with contest.subjects([name], hosts=hosts, images=2, array_options=ARRAY) as (subject,), ExitStack() as stack:
-                jobs = sum(in_parallel(partial(prepare_chores, contest, subject, stack), range(hosts)), [])
+            with contest.subjects([name], **setting) as (subject,), ExitStack() as stack:
+                by_host = in_parallel(partial(prepare_chores, contest, subject, stack), range(hosts))
+                jobs = [job for each in by_host for job in each]
                 contest.rest([subject])
                 beside_quiet_guests(contest, subject, "", quiet, {}, partial(in_parallel, lambda job: job(), jobs))
 
@@ -144,10 +146,11 @@ def lone_guest(contest: Contest) -> None:
     """One busy guest on an array that is otherwise idle, and what a quiet host's 125 disks cost it."""
     with contest.subjects(OURS, hosts=2, images=contest.scaled(125, 4), array_options=ARRAY) as subjects:
         for subject in contest.turns(subjects):
-            images = list(range(subject.setting.images))
-            quiet = contest.measure(subject, {1: {"quiet": {"images": images, "rate": 375, "reads": 1}}}, contest.scaled(6, 1))
+            stream = {"images": list(range(subject.setting.images)), "rate": 375, "reads": 1}
+            quiet = contest.measure(subject, {1: {"quiet": stream}}, contest.scaled(6, 1))
             time.sleep(contest.scaled(6, 0))  # until the other host's guests are forgotten
-            busy = contest.measure(subject, {0: {"busy": {"images": [0], "reads": 1, "depth": 64}}}, contest.scaled(4, 1))
+            stream = {"images": [0], "reads": 1, "depth": 64}
+            busy = contest.measure(subject, {0: {"busy": stream}}, contest.scaled(4, 1))
             contest.record(
                 subject,
                 commands_per_request=max(quiet.commands.values()) / quiet.traffic["quiet"].latencies().answered,

@@ -53,6 +53,7 @@ class SchedulerTest : public testing::TestWithParam<Setting> {
     for (ModelImage* image : images) image->requests = 0;
     fleet_.world.run_for(span);
     std::vector<double> rates;
+    rates.reserve(images.size());
     for (ModelImage* image : images) rates.push_back(double(image->requests) / in_seconds(span));
     return rates;
   }

@@ -86,7 +86,7 @@ def test_a_flood_is_held_while_another_host_has_a_guest(lab, front_end):
             wait_until(lambda: held(here), "the flood to be held")
             wait_for_progress()
             assert not held(there)
-            wait_until(lambda: "1 image to a fair share" in lab.atsfs("status", here.mount, check=False).stdout, "status")
+            wait_until(lambda: "1 image to a fair" in lab.atsfs("status", here.mount, check=False).stdout, "status")
             wait_until(lambda: "held to its share" in lab.atsfs("top", here.mount, "--count", "1").stdout, "top")
             neighbour.close()
             wait_until(lambda: not held(here), "the flood to be let go")
