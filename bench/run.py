@@ -39,6 +39,7 @@ from older_programs import built_from
 from subjects import SUBJECTS
 
 FRONT_ENDS, LATENCIES = ["fuse", "file", "vhost"], ["200us", "1ms"]
+CHOSEN_LATENCIES = [*LATENCIES, "5ms"]
 WORKS = [*scenarios_host.HOST_WORKS, *scenarios_neighbours.NOISES]
 OLDER = ["baseline", "previous"]
 
@@ -133,7 +134,7 @@ def parse_options():
     add("--all", dest="every_scenario", action="store_true", help="every scenario; about three hours")
     add("--quick", action="store_true", help="three hosts and one round: shows only that it works")
     add("--front-ends", type=some_of(FRONT_ENDS), default=FRONT_ENDS)
-    add("--latencies", type=some_of(LATENCIES), default=LATENCIES)
+    add("--latencies", type=some_of(CHOSEN_LATENCIES), default=CHOSEN_LATENCIES)
     add("--subjects", type=some_of(SUBJECTS), default=list(SUBJECTS))
     add("--works", type=some_of(WORKS), help=f"a part of a scenario: {', '.join(WORKS)}")
     add("--guests", type=some_of(list(map(str, scenarios_host.GUEST_COUNTS))), help="of `host`")
@@ -195,7 +196,7 @@ def measure(options):
         for name in options.scenarios:
             scenario, front_ends, latencies = SCENARIOS[name]
             for front_end, latency in product(front_ends, latencies):
-                left_out = latency in LATENCIES and latency not in options.latencies
+                left_out = latency in CHOSEN_LATENCIES and latency not in options.latencies
                 if left_out or front_end not in options.front_ends:
                     continue
                 title = f"{name} {front_end} {latency}"

@@ -32,15 +32,15 @@ def run_benchmark(*arguments):
         "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs",
         "few-keys,many-deaths,power-cut,controller,restart-all",
         "bad-week",
-        "floods,all-chores,weights,lone-guest",
+        "floods,all-chores,weights,lone-guest --latencies 1ms",
         "fleet,failures,handoff,restart,mount",
         "storm,storm-failing,one-image --front-ends file",
     ],
 )
 def test_quick_run_fills_in_the_table(scenarios, tmp_path):
     scenarios, *options = scenarios.split()
-    options = ["--front-ends", "fuse,vhost", *options]  # the last one counts
-    run_benchmark(scenarios, *options, "--quick", "--latencies", "200us", "--output", tmp_path)
+    options = ["--front-ends", "fuse,vhost", "--latencies", "200us", *options]  # the last one counts
+    run_benchmark(scenarios, *options, "--quick", "--output", tmp_path)
     figures = json.loads((tmp_path / "figures.json").read_text())
     assert {title.split()[0] for title in figures} == set(scenarios.split(","))
     for title, by_subject in figures.items():
