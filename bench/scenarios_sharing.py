@@ -18,8 +18,8 @@ QUIET = {"images": [0, 1], "rate": 375, "reads": 25, "overwrites": 75, "flushed"
 FLOODING_DISKS = 8  # of each host that floods
 ONSET_SECONDS = 2
 FLOODS = {
-    "small": ({"reads": 1, "depth": 64}, {"pages_per_working_block": 64}),
-    "large": ({"overwrites": 1, "depth": 8}, WHOLE_BLOCKS | {"working_blocks": 16}),
+    "small": ({"reads": 1, "depth": 64}, {"pages_per_working_block": 32}),
+    "large": ({"overwrites": 1, "depth": 8}, WHOLE_BLOCKS),
 }
 
 Streams = dict[int, dict[str, dict[str, object]]]
@@ -69,7 +69,7 @@ def floods(contest: Contest) -> None:
     quiet: Streams = {host: {"quiet": QUIET} for host in range(flooding, hosts)}
     for name, (stream, plan) in FLOODS.items():
         noise: Streams = dict.fromkeys(range(flooding), flood_of(stream))
-        setting = {"hosts": hosts, "images": FLOODING_DISKS, "fresh_blocks": 12, "array_options": ARRAY}
+        setting = {"hosts": hosts, "images": FLOODING_DISKS, "working_blocks": 16, "array_options": ARRAY}
         with contest.subjects(("thick", *OURS), peculiar=dict.fromkeys(noise, plan), **setting) as subjects:
             for subject in contest.turns(subjects):
                 beside_quiet_guests(contest, subject, f"{name}_", quiet, noise, None)
