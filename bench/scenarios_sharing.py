@@ -156,3 +156,17 @@ def lone_guest(contest: Contest) -> None:
                 commands_per_request=max(quiet.commands.values()) / quiet.traffic["quiet"].latencies().answered,
                 rate=busy.traffic["busy"].rate(),
             )
+
+
+def mount_storm(contest: Contest) -> None:
+    """240 hosts with two paths mount at once, on an array that takes 15 ms for each login."""
+    array = {"preset": "limited", "portals": 2, "max_registrations": 1024}
+    for _ in contest.rounds():
+        with contest.subjects(["atsfs"], array_options=array) as subjects:
+            for subject in subjects:
+                began, options = time.monotonic(), ["--wait-for-lun", "10m"]
+                hosts = [subject.lab.add_host(None, options, wait=False) for _ in range(contest.scaled(239, 3))]
+                for host in hosts:
+                    host.wait_until_mounted(600)
+                seconds = time.monotonic() - began
+                contest.record(subject, mounted_s=seconds, fences=sum(host.counters()["fences"] for host in hosts))
