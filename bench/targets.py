@@ -220,6 +220,7 @@ TARGETS = [
     rate("floods", "The array's use meanwhile, %", "large_array_percent", bound=70),
     cost("all-chores", "Every host does every chore: guests' p99 ms", "p99_ms", "calm_p99_ms", 4),
     cost("mount-storm", "240 hosts mount at once: all are up, s", "mounted_s"),
+    cost("mount-storm", "Hosts that are fenced meanwhile", "fences", bound=0),
     cost("weights", "Weights of 1 and 3: error of the shares, %", "error_percent", bound=15),
     rate("lone-guest", "One busy guest on an idle array, requests/s", "rate", "previous", 0.97),
     cost("lone-guest", "Commands for each request of a quiet host", "commands_per_request", bound=1.05),

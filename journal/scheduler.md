@@ -50,8 +50,8 @@ These are quiet guests' p99 in ms, and the array's use, at 1 ms. Each row adds o
 - After an array had been slow for a minute, the p99 stayed at 12 ms. The usual delay had crept up to a flood's own queue. It no longer rises while an excess is being accepted.
 - A flooding host that had been paused let its images go, and its peers took the new flood for another LUN's. The p99 was 23 ms for half a minute. A look that is late now measures nothing.
 - The least of single probes was too low a usual delay where latencies vary, so chores grew slowly. It is now the least of their averages, and chores grow by up to 2.5 times while they see no queue. At 120 hosts and 5 ms they still need over ten seconds.
-- On an array that slows to 40 ms by itself, a flood keeps 94% of its rate. **Beside another LUN's flood it keeps only 40 to 66%** of what it would get with no scheduler, since part of that queue is its own. We had hoped for half, and the test asks for a third.
-- A quiet image was held for a moment in 2 of about 100 runs, as the first queue drained in a burst. So the tests ask that none is held once the shares have settled.
+- On an array that slows to 40 ms by itself, a flood keeps 94% of its rate. **Beside another LUN's flood it keeps only about 60%** of what it would get with no scheduler, since part of that queue is its own. Earlier versions kept 40%, and the test asks for a third.
+- In a few runs of a hundred a quiet image was held, as the first queue drained in a burst and took its host over 500 a second. That now needs a slower average too, and none is held in 150 runs.
 
 ## Limits and their changes
 

@@ -1,1 +1,1 @@
-atsfs_library(atsfs_share LINK atsfs_layout)
+atsfs_library(atsfs_share LINK atsfs_layout SHARDS 6)

@@ -64,6 +64,7 @@ void GuestRule::measure(Look look, std::span<const ImageUse> images, double slow
     if (flow.use >= needed_use && host_rate_ >= needed_host_rate) flow.needed_at = look.now;
   }
   host_rate_ = smoothed(host_rate_, host_rate);
+  lasting_host_rate_ += (host_rate_ - lasting_host_rate_) / 3;
 }
 
 void GuestRule::weigh(std::span<const ImageUse> images, const FleetDemand& fleet) {
@@ -119,7 +120,8 @@ void GuestRule::admit(Look look, const FleetDemand& fleet, Gauge& gauge) {
   const double target = gauge.guests_target(), level = level_with(fleet);
   const double bar =
       level > 0 ? level / target : part_of_the_top_rate * std::max(top_rate_, fleet.top_rate);
-  const bool may_hold = fleet.has_guests && !fleet.is_mute && host_rate_ >= least_host_rate;
+  const bool may_hold = fleet.has_guests && !fleet.is_mute &&
+                        std::min(host_rate_, lasting_host_rate_) >= least_host_rate;
   const bool holds = level > 0 || (gauge.is_congested() && look.has_heard);
   double rate = 0, weight = 0;
   suspects_ = false;

@@ -76,6 +76,7 @@ class GuestRule {
   std::map<uint64_t, Flow> flows_;
   std::map<uint16_t, uint32_t> busy_images_;  // by tenant
   double host_rate_ = 0, top_rate_ = 0;
+  double lasting_host_rate_ = 0;  // which a burst of answers hardly moves
   double weight_ = 0, proposal_ = 0, level_ = 0, recent_level_ = 0;
   bool suspects_ = false;
   Instant draining_until_ = Instant::min();

@@ -12,13 +12,19 @@ struct Setting {
   uint64_t seed;
 };
 
+// A large fleet runs no other code, and would take minutes there.
+constexpr bool is_sanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+
+// ATSFS_SCHEDULER_SEEDS multiplies the seeds.
 std::vector<Setting> settings() {
   const char* more = std::getenv("ATSFS_SCHEDULER_SEEDS");
   const uint64_t seeds = more ? std::stoull(more) : 1;
   std::vector<Setting> all;
   for (const Duration latency : {1ms, 5ms}) {
-    for (uint64_t seed = 1; seed <= 3 * seeds; ++seed) all.push_back({12, latency, seed});
-    for (uint64_t seed = 1; seed <= seeds; ++seed) all.push_back({120, latency, seed});
+    for (uint64_t seed = 1; seed <= (is_sanitized ? 1 : 3 * seeds); ++seed)
+      all.push_back({12, latency, seed});
+    for (uint64_t seed = 1; seed <= (is_sanitized ? 0 : seeds); ++seed)
+      all.push_back({120, latency, seed});
   }
   return all;
 }
@@ -46,7 +52,7 @@ class SchedulerTest : public testing::TestWithParam<Setting> {
                                calm_p99_ms_, 100 * now.utilisation));
     EXPECT_LE(now.p99_ms, 2 * calm_p99_ms_ + more_ms);
     EXPECT_GE(now.utilisation, least_utilisation);
-    for (const ModelImage* image : fleet_.quiet) EXPECT_FALSE(image->brake.is_on());
+    EXPECT_EQ(std::ranges::count(fleet_.quiet, true, &ModelImage::was_ever_held), 0);
   }
 
   std::vector<double> rates_over(Duration span, const std::vector<ModelImage*>& images) {
