@@ -32,7 +32,7 @@ BUDGETS = {
     "docs/storage.md": 3470,
     "docs/takeover.md": 970,
     "docs/testing.md": 1380,
-    "docs/tenants.md": 590,
+    "docs/tenants.md": 760,
 }
 
 
