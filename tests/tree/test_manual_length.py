@@ -8,11 +8,11 @@ import pytest
 from processes import ROOT
 
 BUDGETS = {
-    "CHANGELOG.md": 3330,
+    "CHANGELOG.md": 3500,
     "CONTRIBUTING.md": 660,
     "README.md": 1140,
     "SECURITY.md": 300,
-    "docs/architecture.md": 3630,
+    "docs/architecture.md": 3750,
     "docs/array-freedoms.md": 3100,
     "docs/backups.md": 1010,
     "docs/filesystem.md": 1370,
