@@ -485,6 +485,7 @@ Below, each is in one family, and the largest family comes first. The families a
 - [Before the upgrade, a resize or a snapshot could be made twice](commands-repeat-before-the-upgrade.md)
 - [A copy could pass for a snapshot](copy-passes-for-a-snapshot.md)
 - [Dead hosts' keys kept every host out (D31)](dead-hosts-keys-filled-the-lun.md)
+- [Sessions on demand took the LUN's last key, and no host could mount](sessions-on-demand-took-the-last-key.md)
 - [A paused domain was not recovered after a dump of its memory](dumped-domain-is-not-recovered.md)
 - [A peer could delete the disk of a paused VM whose memory had been dumped](dumped-guest-lost-its-disk.md)
 - [An unreadable drain passed for none](error-passed-for-not-drained.md)

@@ -65,28 +65,54 @@ Task<> read_by(Channel& channel, int& done) {
   done += is_done;
 }
 
-TEST(ExtraSessions, ThoseOnDemandAreOpenOnlyForAWhileAfterWorkersHaveCrowdedAnother) {
-  Cluster cluster;
-  cluster.on_demand = 5;
-  Device& host = **cluster.mount("alpha", 9);
-  auto keys_after = [&](ThreadId worker, int depth) {
+class BusyHost : public Cluster {
+ public:
+  BusyHost() {
+    on_demand = 5;
+    host = *mount("alpha", 9);
+    world.run_for(1s);
+  }
+
+  size_t keys_after(ThreadId worker, int depth) {
     int done = 0;
-    TaskGroup reads(cluster.world);
-    for (int read = 0; read < depth; ++read) reads.spawn(read_by(host.channel(worker), done));
-    std::ignore = cluster.world.run(reads.join());
+    TaskGroup reads(world);
+    for (int read = 0; read < depth; ++read) reads.spawn(read_by(host->channel(worker), done));
+    std::ignore = world.run(reads.join());
     EXPECT_EQ(done, depth);
-    cluster.world.run_for(1s);
-    return cluster.keys();
-  };
-  cluster.world.run_for(1s);
-  EXPECT_EQ(keys_after({1}, 64), 4) << "that worker has a session to itself";
-  EXPECT_EQ(keys_after({5}, 4), 4);
+    world.run_for(1s);
+    return keys();
+  }
+
+  size_t keys_among(size_t hosts, size_t limit = 0) {
+    for (int beat = 0; beat < 10; ++beat) {
+      host->share_keys({.hosts = hosts, .limit = limit, .rank = 1});
+      world.run_for(1s);
+    }
+    return keys();
+  }
+
+  Device* host;
+};
+
+TEST(ExtraSessions, ThoseOnDemandKeepToTheAssumedShareUntilTheLimitIsKnown) {
+  BusyHost cluster;
+  EXPECT_EQ(cluster.keys_among(23), 4);
+  EXPECT_EQ(cluster.keys_after({5}, 32), 7);
+  EXPECT_EQ(cluster.keys_among(33), 5);
+  EXPECT_EQ(cluster.keys_among(60), 4);
+  EXPECT_EQ(cluster.keys_among(60, 1000), 9);
+}
+
+TEST(ExtraSessions, ThoseOnDemandAreOpenOnlyForAWhileAfterWorkersHaveCrowdedAnother) {
+  BusyHost cluster;
+  EXPECT_EQ(cluster.keys_after({1}, 64), 4) << "that worker has a session to itself";
+  EXPECT_EQ(cluster.keys_after({5}, 4), 4);
   for (int time = 0; time < 2; ++time) {
-    EXPECT_EQ(keys_after({5}, 32), 9);
+    EXPECT_EQ(cluster.keys_after({5}, 32), 9);
     cluster.world.run_for(9min);
-    EXPECT_EQ(keys_after({8}, 1), 9);
+    EXPECT_EQ(cluster.keys_after({8}, 1), 9);
     cluster.world.run_for(2min);
-    EXPECT_EQ(keys_after({8}, 1), 4);
+    EXPECT_EQ(cluster.keys_after({8}, 1), 4);
   }
 }
 

@@ -74,6 +74,10 @@ void KeyBudget::note_hosts(size_t hosts) {
 size_t KeyBudget::note_census(KeyCensus census, size_t others_keys) {
   const Instant now = runtime_.now();
   const Share before = share();
+  auto count_in_demand = [this] {
+    return std::ranges::count_if(links_.extra(), [this](Link& link) { return is_in_demand(link); });
+  };
+  const auto in_demand_before = count_in_demand();
   note_hosts(census.hosts);
   if (census.limit < least_believed_limit) census.limit = 0;
   if (census_) census.limit = std::max(census.limit, census_->limit);
@@ -87,7 +91,8 @@ size_t KeyBudget::note_census(KeyCensus census, size_t others_keys) {
   } else {
     takes_all_ |= now > host_joined_at_ + calm_before_taking_all + int(census.rank) * between_hosts;
   }
-  if (is_first || share() != before) links_.changed().notify_all();
+  if (is_first || share() != before || count_in_demand() != in_demand_before)
+    links_.changed().notify_all();
   return census.limit;
 }
 
@@ -109,9 +114,16 @@ bool KeyBudget::is_within(size_t share, const Link& extra) const {
   return links_.most_paths() + earlier_extras < share && is_in_demand(extra);
 }
 
+// The first host's tries show room only for what it can still take, and an idle one takes none of
+// these. So while the limit is unknown they keep to the assumed share, whatever the other sessions
+// do.
 bool KeyBudget::is_in_demand(const Link& link) const {
-  return !links_.is_extra(link) || runtime_.now() < demand_until_ ||
-         link.index() + on_demand_ < links_.paths() + links_.extra().size();
+  if (!links_.is_extra(link) || link.index() + on_demand_ < links_.paths() + links_.extra().size())
+    return true;
+  const bool is_limit_known = max_keys_ != 0 || (census_ && census_->limit != 0);
+  const size_t earlier_sessions = links_.most_paths() + link.index() - links_.paths();
+  return runtime_.now() < demand_until_ &&
+         (is_limit_known || earlier_sessions < share_of_keys(assumed_key_limit, hosts_));
 }
 
 void KeyBudget::note_demand() {
