@@ -58,7 +58,7 @@ A proxy with eight requests running looks for work for a while before it sleeps.
 | For 100 us, without yielding its core | 635; 10.1 | 664; 9.7 | 361; 9.0 | 137; 6.7 | 398; 2.4 |
 
 The longer window gains on reads, but its worst round gained nothing, and the p99 rose from 1.6 to 2.3 ms. So the proxy polls for 200 us, which lies between the two that were measured.
-It does so only from 20,000 requests a second, since on a slow array each look would be wasted. On a machine with no idle core, a proxy that yielded while it waited had twice the median of one that slept.
+It does so only from 20,000 requests a second, since on a slow array each look would be wasted. On a machine with no idle core, a proxy that yielded while it waited had about twice the median of one that slept, in a rough run.
 So it rests for 50 ms once it has lost its core. The QEMU's cgroup pays for the polling.
 
 ## What failed: cheaper wake-ups

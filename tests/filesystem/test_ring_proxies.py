@@ -77,6 +77,37 @@ def test_a_stuck_proxy_ends_with_its_daemon_and_the_next_serves_its_request(cast
     assert qemu.ask("disk.read() == b'b'")
 
 
+@pytest.mark.parametrize("ending", [signal.SIGSTOP, signal.SIGKILL])
+def test_a_write_whose_next_piece_never_comes_lets_its_connection_end(cast, ending):
+    lab = cast.lab(hosts=1)
+    (host,) = lab.hosts
+    socket = own_socket(lab)
+    qemu = cast.program("/", imports="front_end").do(f"disk = FrontEnd('{socket}')")
+    qemu.do("disk.memory[BUFFER:BUFFER + 16 * MiB] = b'a' * 16 * MiB")
+    assert qemu.ask("disk.succeeds(WRITE, length=16 * MiB)")
+    proxy = ring_proxy_of(host)
+    stall = lab.san.fault("stall", op="write")
+    qemu.do("disk.memory[BUFFER:BUFFER + 16 * MiB] = b'b' * 16 * MiB; disk.succeeds(WRITE, length=16 * MiB, seconds=0)")
+    wait_until(lambda: any(each["sectors"] * 512 > 64 * KiB for each in lab.san.held()), "a piece")
+    os.kill(proxy, ending)
+    lab.san.clear(stall)
+    qemu.do("disk._socket.close()")
+    wait_until(lambda: has_ended(proxy), "the proxy to end")
+    qemu.do(f"disk = FrontEnd('{socket}')")
+    assert qemu.ask("disk.succeeds(READ, length=16 * MiB)")
+    assert qemu.ask("disk.memory[BUFFER:BUFFER + 16 * MiB] == b'b' * 4 * MiB + b'a' * 12 * MiB")
+
+
+def test_the_memory_of_large_requests_is_given_back(cast):
+    lab = cast.lab(hosts=1)
+    (host,) = lab.hosts
+    qemu = cast.program("/", imports="front_end").do(f"disk = FrontEnd('{own_socket(lab)}')")
+    assert qemu.ask("disk.writes(b'a')")
+    before = memory_kib(host, "RssShmem")
+    assert qemu.ask("disk.succeeds(READ, length=4 * MiB)")
+    wait_until(lambda: (memory_kib(host, "RssShmem") - before) * KiB < MiB, "the pages to be freed")
+
+
 def test_a_front_end_with_no_inflight_area_can_reconnect_after_its_proxy_is_killed(cast):
     lab = cast.lab(hosts=1)
     qemu = cast.program("/", imports="front_end").do(f"disk = FrontEnd('{own_socket(lab)}')")
