@@ -101,4 +101,6 @@ One idea is left, and was not built. A write's answer needs only a few stores in
 ## What it costs
 
 Up to 64 offers of a capped guest are in the inflight table before they start, so a daemon that follows a crash runs those without waiting for the cap.
-A guest has at most 1,024 requests on one worker, counting those that wait for space.
+
+At first a channel had at most 1,024 requests, so that its queue of orders could not overflow. An independent test showed that so many writes which wait for space then
+kept out the discard that would have freed some. Now only its rings bound a guest, and orders that find their queue full wait in a list.

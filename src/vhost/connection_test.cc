@@ -332,6 +332,28 @@ TEST_F(SessionTest, AStopPutsWritesThatWaitForSpaceBackIntoTheirRing) {
   }
 }
 
+TEST_F(SessionTest, ThousandsOfWritesThatWaitForSpaceKeepNoRequestOutAndSurviveAStop) {
+  constexpr uint32_t queues = 16, slots = queues * 256;
+  for (const bool stops : {false, true}) {
+    on_server([&] { disk_.writes = 0, disk_.failure = Code::no_space; });
+    VhostClient& client =
+        connect({.queues = queues, .depth = slots / queues, .buffer_bytes = 4 * KiB});
+    for (uint32_t slot = 1; slot < slots; ++slot) client.submit(write_of(slot));
+    client.kick();
+    // The disk fails no sync. This one comes behind all the writes of its ring.
+    ASSERT_EQ(client.perform({VIRTIO_BLK_T_FLUSH, 0}), good);
+    if (stops) ASSERT_TRUE(client.stop() && client.start());
+    ASSERT_THAT(client.collect(), testing::IsEmpty());
+
+    // All are due at once, so their answers do not fit into the channel.
+    on_server([&] { disk_.failure.reset(), std::this_thread::sleep_for(600ms); });
+    const std::vector<uint32_t> answered = wait_for_successes(slots - 1);
+    EXPECT_EQ(std::set(answered.begin(), answered.end()).size(), slots - 1);
+    ASSERT_TRUE(client.stop());
+    EXPECT_EQ(on_server([&] { return disk_.writes; }), slots - 1);
+  }
+}
+
 TEST_F(SessionTest, AnnouncesANewSize) {
   VhostClient& client = connect();
   on_server([&] { disk_.content.resize(2 * disk_bytes), session_->announce_size(); });

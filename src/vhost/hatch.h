@@ -6,7 +6,7 @@
 //
 // Invariants:
 // - The daemon is the first to touch each page. So it has the page locked, and pays for it.
-// - A request has at most one order in its channel, which therefore never overflows.
+// - A request that waits, as for space, holds no place in a channel. So it keeps no other out.
 #pragma once
 
 #include <atomic>
@@ -76,7 +76,7 @@ struct Offer {
   uint64_t offset = 0, bytes = 0;
   BlockRequest::Kind kind{};
   ZeroMode zero_mode{};
-  uint16_t number = 0;  // within its channel
+  uint32_t number = 0;  // within its channel
   uint8_t ring = 0;
   uint8_t staged_at = not_staged;  // the page where a write's data is, or a read's is to go
   bool is_a_repeat = false;        // see Ring::has_repeats()
@@ -89,20 +89,20 @@ struct Order {
 
   Kind kind{};
   uint8_t status = 0;
-  uint16_t number = 0;
+  uint32_t number = 0;
   // A piece of the request's data, and its page in the arena. An answer may bring a read's last.
   uint32_t start = 0, bytes = 0, page = 0;
 };
 
 // Between the proxy and one thread of the daemon.
 struct alignas(hatch_page_bytes) Channel {
-  static constexpr uint32_t most_requests = 1024;
   // The offers that may wait to be started. Repeats may take the rest of the queue too.
   static constexpr uint32_t look_ahead = 64;
 
   SleepFlag thread_sleeps;
+  alignas(64) std::atomic<bool> has_late_orders;  // which wait for room in their queue
   SharedQueue<Offer, 2 * look_ahead> offers;
-  SharedQueue<Order, most_requests> orders;
+  SharedQueue<Order, 512> orders;
 };
 
 struct Hatch {

@@ -67,11 +67,10 @@ bool RingPump::prepare_to_sleep() {
 }
 
 bool RingPump::has_room(const Port& port) const {
-  const Outlet& outlet = outlet_of(port);
-  const auto& offers = outlet.channel.offers;
+  const auto& offers = outlet_of(port).channel.offers;
   const uint32_t most_waiting = port.ring->has_repeats() ? offers.capacity : Channel::look_ahead;
-  return offers.pushed() - offers.popped() < most_waiting &&
-         (!outlet.free_numbers.empty() || outlet.taken.size() < Channel::most_requests);
+  // No driver has more in flight than its ring holds.
+  return offers.pushed() - offers.popped() < most_waiting && port.running < port.setup.size;
 }
 
 bool RingPump::take_requests(Port& port) {
@@ -92,16 +91,16 @@ Result<bool> RingPump::take_one(Port& port, Outlet& outlet) {
   if (memory_.is_lost()) return fail(Code::invalid, "its QEMU has shrunk its memory");
   if (port.ring->is_empty()) return false;
   if (outlet.free_numbers.empty()) {
-    outlet.free_numbers.push_back(uint16_t(outlet.taken.size()));
+    outlet.free_numbers.push_back(uint32_t(outlet.taken.size()));
     outlet.taken.emplace_back();
   }
-  const uint16_t number = outlet.free_numbers.back();
+  const uint32_t number = outlet.free_numbers.back();
   Taken& taken = outlet.taken[number];
   const bool is_a_repeat = port.ring->has_repeats();
   ASSIGN(const bool is_taken, port.ring->take(taken.chain));
   if (!is_taken) return false;
   outlet.free_numbers.pop_back();
-  ++taken_;
+  ++taken_, ++port.running;
   port.running_repeats += is_a_repeat;
   taken.port = &port;
 
@@ -146,16 +145,20 @@ bool RingPump::obey_orders() {
   bool has_obeyed = false;
   for (Outlet* outlet : open_outlets_) {
     auto& orders = outlet->channel.orders;
-    for (uint32_t next = orders.popped(), end = orders.pushed(); next != end;) {
+    const uint32_t end = orders.pushed();
+    if (orders.popped() == end) continue;
+    has_obeyed = true;
+    for (uint32_t next = orders.popped(); next != end;) {
       const Order order = orders.at(next);
       obey(*outlet, order);
       orders.pop_before(++next);
-      has_obeyed = true;
       if (order.bytes == 0) continue;
       // The next copy may be a long one too.
       send_interrupts();
       outlet->channel.thread_sleeps.wake(outlet->bell);
     }
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    if (outlet->channel.has_late_orders) outlet->channel.thread_sleeps.wake(outlet->bell);
   }
   send_interrupts();
   return has_obeyed;
@@ -202,7 +205,9 @@ void RingPump::answer(Taken& taken, const Order& order) {
 void RingPump::release(Outlet& outlet, Taken& taken) {
   const Offer& offer = taken.offer;
   if (offer.is_staged()) pages_in_use_ &= ~(first_pages(pages_for(offer.bytes)) << offer.staged_at);
-  std::exchange(taken.port, nullptr)->running_repeats -= offer.is_a_repeat;
+  Port& port = *std::exchange(taken.port, nullptr);
+  --port.running;
+  port.running_repeats -= offer.is_a_repeat;
   outlet.free_numbers.push_back(offer.number);
   ++ended_;
   if (taken.chain.readable.capacity() + taken.chain.writable.capacity() > most_kept_pieces)

@@ -19,7 +19,7 @@ struct Port {
   std::optional<Ring> ring;  // while it is attached
   RingSetup setup;
   std::optional<ThreadId> route;
-  uint32_t running_repeats = 0;
+  uint32_t running = 0, running_repeats = 0;
   bool is_broken = false, is_marked_running = false, has_offered_here = false;
   bool is_active = false, has_new_answers = false;
 };
@@ -54,7 +54,7 @@ class RingPump {
     Channel& channel;
     Descriptor bell;
     std::deque<Taken> taken;  // by number
-    std::vector<uint16_t> free_numbers;
+    std::vector<uint32_t> free_numbers;
   };
   using Pages = unsigned __int128;  // a bit for each of the stage
   static_assert(8 * sizeof(Pages) == Hatch::most_stage_pages);

@@ -73,24 +73,26 @@ void Station::stay_active() {
   loop_.add(*this);
 }
 
-bool Station::has_news_of_copies() const {
-  return awaited_copies_ > 0 && channel_.orders.popped() != orders_seen_popped_;
+bool Station::has_news_of_orders() const {
+  return (awaited_copies_ > 0 || !late_orders_.empty()) &&
+         channel_.orders.popped() != orders_seen_popped_;
 }
 
 bool Station::poll() {
-  const bool has_copies = has_news_of_copies();
-  if (has_copies) {
+  const bool has_obeyed = has_news_of_orders();
+  if (has_obeyed) {
     orders_seen_popped_ = channel_.orders.popped();
+    push_late_orders();
     copied_.notify_all();
   }
   const bool has_offers = channel_.offers.pushed() != offers_seen_;
   if (has_offers) take_offers();
-  return has_copies || has_offers;
+  return has_obeyed || has_offers;
 }
 
 bool Station::prepare_to_sleep() {
   channel_.thread_sleeps.raise();
-  if (channel_.offers.pushed() != offers_seen_ || has_news_of_copies()) {
+  if (channel_.offers.pushed() != offers_seen_ || has_news_of_orders()) {
     channel_.thread_sleeps.lower();
     return false;
   }
@@ -150,7 +152,6 @@ Task<> Station::wait_for_the_lane() {
 }
 
 void Station::start(const Offer& offer, Instant now) {
-  ATSFS_ASSERT(offer.number < Channel::most_requests);
   knows_debt_for_next_offer_ = false;
   ++running_by_ring_.at(offer.ring);
   const BlockRequest request = request_of(offer);
@@ -284,17 +285,43 @@ Task<Station::Attempt> Station::execute_in_the_arena(Offer offer, uint32_t page,
 void Station::give(const Order& order) {
   if (device_.rings.is_given_up()) return;
   note_pages_leave(hatch_);
-  channel_.orders.push(order);
-  ring_proxy();
+  ++orders_given_;
   stay_active();
+  if (late_orders_.empty() && push(order)) return;
+  reached("order_waited_for_room");
+  late_orders_.push_back(order);
+  channel_.has_late_orders = true;
+}
+
+// False if the queue is full. Then the proxy's next pop is news.
+bool Station::push(const Order& order) {
+  auto& orders = channel_.orders;
+  if (orders.pushed() == end_of_room_) end_of_room_ = orders.popped() + orders.capacity;
+  if (orders.pushed() == end_of_room_) {
+    orders_seen_popped_ = end_of_room_ - orders.capacity;
+    copied_.notify_all();  // of the pops before that
+    return false;
+  }
+  orders.push(order);
+  ring_proxy();
+  return true;
+}
+
+void Station::push_late_orders() {
+  if (late_orders_.empty()) return;
+  while (!late_orders_.empty() && push(late_orders_.front())) late_orders_.pop_front();
+  if (!late_orders_.empty()) return;
+  channel_.has_late_orders = false;
+  ended_.notify_all();
 }
 
 Task<bool> Station::have_copied(Order order) {
   if (device_.rings.is_given_up()) co_return false;
   give(order);
-  const uint32_t end = channel_.orders.pushed();
+  const uint32_t end = orders_given_;
   auto is_obeyed = [&] { return int32_t(channel_.orders.popped() - end) >= 0; };
-  if (awaited_copies_++ == 0) orders_seen_popped_ = channel_.orders.popped();
+  if (awaited_copies_++ == 0 && late_orders_.empty())
+    orders_seen_popped_ = channel_.orders.popped();
   while (!is_obeyed() && !device_.rings.is_given_up()) co_await copied_.wait();
   --awaited_copies_;
   co_return is_obeyed() && !hatch_.head.is_memory_lost;
@@ -325,9 +352,11 @@ Task<bool> Station::drain(uint32_t ring) {
   withdraw_offers(ring);
   copied_.notify_all();  // the proxy may have been given up
   const Instant deadline = loop_.now() + look_at_the_proxy;
-  while (running_by_ring_.at(ring) > 0 && loop_.now() < deadline)
-    co_await ended_.wait_for(look_at_the_proxy);
-  co_return running_by_ring_.at(ring) == 0;
+  auto is_drained = [&] {
+    return running_by_ring_.at(ring) == 0 && (late_orders_.empty() || device_.rings.is_given_up());
+  };
+  while (!is_drained() && loop_.now() < deadline) co_await ended_.wait_for(look_at_the_proxy);
+  co_return is_drained();
 }
 
 Task<Status> Stations::open(ThreadId thread) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <bitset>
+#include <list>
 
 #include "vhost/block_device.h"
 
@@ -44,7 +45,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   bool poll() override;
   bool prepare_to_sleep() override;
   void stay_active();
-  bool has_news_of_copies() const;
+  bool has_news_of_orders() const;
 
   Lane& lane() { return device_.image_queue().lane(thread_); }
   void take_offers();
@@ -70,6 +71,8 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   Task<bool> wait_to_repeat();
 
   void give(const Order& order);
+  bool push(const Order& order);
+  void push_late_orders();
   Task<bool> have_copied(Order order);
   void ring_proxy();
   void flush();
@@ -89,6 +92,8 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   Semaphore::Permit turn_;  // no other front end has its lane
   ImageQueue::Debt debt_;
   std::bitset<decltype(Channel::offers)::capacity> withdrawn_;
+  uint32_t orders_given_ = 0, end_of_room_ = 0;  // as their queue counts
+  std::list<Order> late_orders_;
   Callback flush_;
   Signal copied_{loop_}, ended_{loop_};
   TaskGroup tasks_{loop_};
