@@ -338,19 +338,20 @@ TEST_F(SessionTest, ThousandsOfWritesThatWaitForSpaceKeepNoRequestOutAndSurviveA
     on_server([&] { disk_.writes = 0, disk_.failure = Code::no_space; });
     VhostClient& client =
         connect({.queues = queues, .depth = slots / queues, .buffer_bytes = 4 * KiB});
-    for (uint32_t slot = 1; slot < slots; ++slot) client.submit(write_of(slot));
+    const uint32_t type = stops ? VIRTIO_BLK_T_OUT : VIRTIO_BLK_T_WRITE_ZEROES;
+    for (uint32_t slot = 1; slot < slots; ++slot) client.submit({type, slot, 0, 4 * KiB});
     client.kick();
     // The disk fails no sync. This one comes behind all the writes of its ring.
     ASSERT_EQ(client.perform({VIRTIO_BLK_T_FLUSH, 0}), good);
     if (stops) ASSERT_TRUE(client.stop() && client.start());
     ASSERT_THAT(client.collect(), testing::IsEmpty());
 
-    // All are due at once, so their answers do not fit into the channel.
+    // All are due at once, and zeroings need no copy, so their answers overflow the channel.
     on_server([&] { disk_.failure.reset(), std::this_thread::sleep_for(600ms); });
     const std::vector<uint32_t> answered = wait_for_successes(slots - 1);
     EXPECT_EQ(std::set(answered.begin(), answered.end()).size(), slots - 1);
     ASSERT_TRUE(client.stop());
-    EXPECT_EQ(on_server([&] { return disk_.writes; }), slots - 1);
+    EXPECT_EQ(on_server([&] { return disk_.writes; }), stops ? slots - 1 : 0);
   }
 }
 

@@ -98,6 +98,21 @@ def test_a_write_whose_next_piece_never_comes_lets_its_connection_end(cast, endi
     assert qemu.ask("disk.memory[BUFFER:BUFFER + 16 * MiB] == b'b' * 4 * MiB + b'a' * 12 * MiB")
 
 
+def test_an_interrupt_that_blocks_holds_up_only_its_own_connection(cast):
+    lab = cast.lab(hosts=1, mount_options=["--workers", "1"])
+    socket = own_socket(lab)
+    qemu = cast.program("/", imports="front_end").do(f"disk = FrontEnd('{socket}')")
+    proxy = ring_proxy_of(lab.hosts[0])
+    neighbour = cast.program("/", imports="front_end").do(f"disk = FrontEnd('{own_socket(lab, 'other')}')")
+    qemu.do("call = os.eventfd(0); os.eventfd_write(call, 2**64 - 2); disk.send(SET_VRING_CALL, bytes(8), [call])")
+    assert qemu.ask("disk.is_heard() and disk.succeeds(READ, length=4096)")
+    wait_until(lambda: "eventfd_write" in Path(f"/proc/{proxy}/stack").read_text(), "the interrupt to block")
+    assert neighbour.ask("disk.writes(b'a')")
+    qemu.do("disk._socket.close()")
+    wait_until(lambda: has_ended(proxy), "the proxy to end")
+    assert qemu.ask(f"FrontEnd('{socket}').writes(b'b')")
+
+
 def test_the_memory_of_large_requests_is_given_back(cast):
     lab = cast.lab(hosts=1)
     (host,) = lab.hosts

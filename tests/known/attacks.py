@@ -41,7 +41,7 @@ def in_child(work, *arguments):
 
 
 def slow_interrupts(path, rings=255):
-    """A new table of memory has each ring's interrupt sent. Each blocks, for less than the watchdog allows."""
+    """A new table of memory has each ring's interrupt sent. Each would block for 30 ms."""
     disk, calls = FrontEnd(path, rings), [os.eventfd(0) for _ in range(rings)]
     for ring, call in enumerate(calls):
         disk.send(SET_VRING_CALL, struct.pack("Q", ring), [call])
