@@ -95,7 +95,7 @@ struct Order {
 };
 
 // Between the proxy and one thread of the daemon.
-struct alignas(hatch_page_bytes) Channel {
+struct alignas(hatch_page_bytes) RingChannel {
   // The offers that may wait to be started. Repeats may take the rest of the queue too.
   static constexpr uint32_t look_ahead = 64;
 
@@ -146,7 +146,7 @@ struct Hatch {
   }
 
   Head head;
-  std::array<Channel, max_threads> channels;  // by ThreadId
+  std::array<RingChannel, max_threads> channels;  // by ThreadId
   std::array<uint8_t, most_stage_pages * hatch_page_bytes> stage;
 };
 

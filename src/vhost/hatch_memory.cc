@@ -31,8 +31,8 @@ HatchMemory::HatchMemory(std::unique_ptr<MemoryFile> file, uint64_t most_idle_by
 
 HatchMemory::~HatchMemory() { idle_bytes_of_all -= idle_bytes_; }
 
-Channel& HatchMemory::make_channel(ThreadId thread) {
-  Channel& channel = hatch_.channels.at(thread.value);
+RingChannel& HatchMemory::make_channel(ThreadId thread) {
+  RingChannel& channel = hatch_.channels.at(thread.value);
   touch(channel);
   return channel;
 }

@@ -23,8 +23,8 @@ class HatchMemory {
   Hatch& hatch() const { return hatch_; }
   const MemoryFile& file() const { return *file_; }
 
-  Channel& make_channel(ThreadId thread);  // once for each
-  void grow_stage();                       // unless it is whole
+  RingChannel& make_channel(ThreadId thread);  // once for each
+  void grow_stage();                           // unless it is whole
 
   // The first page of so many bytes of the arena. None if that is used up.
   std::optional<uint32_t> take(uint64_t bytes);

@@ -68,7 +68,8 @@ bool RingPump::prepare_to_sleep() {
 
 bool RingPump::has_room(const Port& port) const {
   const auto& offers = outlet_of(port).channel.offers;
-  const uint32_t most_waiting = port.ring->has_repeats() ? offers.capacity : Channel::look_ahead;
+  const uint32_t most_waiting =
+      port.ring->has_repeats() ? offers.capacity : RingChannel::look_ahead;
   // No driver has more in flight than its ring holds.
   return offers.pushed() - offers.popped() < most_waiting && port.running < port.setup.size;
 }

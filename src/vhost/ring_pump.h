@@ -51,7 +51,7 @@ class RingPump {
     Offer offer;
   };
   struct Outlet {
-    Channel& channel;
+    RingChannel& channel;
     Descriptor bell;
     std::deque<Taken> taken;  // by number
     std::vector<uint32_t> free_numbers;

@@ -119,7 +119,8 @@ void Station::take_offers() {
   if (next_offer_ != first) {
     offers.pop_before(next_offer_);
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (offers.pushed() - first >= Channel::look_ahead) ring_proxy();  // it may be short of room
+    if (offers.pushed() - first >= RingChannel::look_ahead)
+      ring_proxy();  // it may be short of room
   }
   if (next_offer_ != offers_seen_ && !std::exchange(is_waiting_for_the_lane_, true))
     tasks_.spawn(wait_for_the_lane());

@@ -83,7 +83,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   EventLoop& loop_;
   HatchMemory& memory_;
   Hatch& hatch_;
-  Channel& channel_;
+  RingChannel& channel_;
   const Descriptor bell_;
 
   bool is_active_ = false, is_flush_due_ = false, is_closing_ = false;
@@ -91,7 +91,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   uint32_t next_offer_ = 0, offers_seen_ = 0, orders_seen_popped_ = 0, awaited_copies_ = 0;
   Semaphore::Permit turn_;  // no other front end has its lane
   ImageQueue::Debt debt_;
-  std::bitset<decltype(Channel::offers)::capacity> withdrawn_;
+  std::bitset<decltype(RingChannel::offers)::capacity> withdrawn_;
   uint32_t orders_given_ = 0, end_of_room_ = 0;  // as their queue counts
   std::list<Order> late_orders_;
   Callback flush_;
