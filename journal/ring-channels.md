@@ -98,6 +98,23 @@ Even with no proxy the number would miss its target. The worker's profile is fla
 
 One idea is left, and was not built. A write's answer needs only a few stores into the used ring. If the daemon had those pages pinned, it could answer with no proxy, and save one wake-up of the two.
 
+## File exports
+
+A busy file export reaches the worker's flat path through `GuestDisk::submit`, and keeps its own coroutines. Sixteen guests make 1.65 (1.63) times the reads of thick's FUSE export, and 1.77 (1.70) times its overwrites.
+Its connection is now watched directly, which saves an `epoll_ctl` for each sleep, and a lone request is sent before the read that finds no second.
+
+A quiet one is still served by the core. [A patch](patches/quiet-files-on-workers.patch) against abe63364 moves it to a worker. The one run that compared them had a quarter of its time stolen, so it proves little.
+
+| | The number | Typical write, us | CPU us |
+|---|---|---|---|
+| Thick | 1 | 1,032 | 227 |
+| On the core, reading on before it sends | 1.20 (2.82) | 1,237 | 332 |
+| **On the core, sending first** | 0.95 (1.43) | 1,139 | 309 |
+| Moved to a worker when it is in use | 1.73 (2.04) | 1,090 | 275 |
+| Always on one of three workers | 4.08 (4.38) | 1,917 | 343 |
+
+The move lowered the median and the CPU time, but not the tail, so it was left out. It may be that the move itself is slow, since it faults in a MiB and may open a session. That was not traced.
+
 ## What it costs
 
 Up to 64 offers of a capped guest are in the inflight table before they start, so a daemon that follows a crash runs those without waiting for the cap.

@@ -13,7 +13,6 @@ namespace {
 
 // These were measured: see journal/workers.md.
 constexpr double busy_queue = 0.06, quiet_queue = 0.02, idle_queue = 1e-4;
-constexpr double queue_in_use = 1e-3;  // more than one request of a file export in an interval
 constexpr double busy_core = 0.2, quiet_core = 0.1;
 // A worker with less takes another queue before a further one is woken for that.
 constexpr double roomy_worker = 0.1;
@@ -81,18 +80,15 @@ ThreadId place_queue(const QueueLoad& queue, const CpuByThread& cpu, Threads usa
   const std::optional<ThreadId> best = best_worker(cpu, usable);
   if (!best || (queue.is_a_ring && queue.is_idle())) return queue.fallback();
   const double core = cpu[the_core.value];
-  const bool is_best_roomy = cpu[best->value] < roomy_worker;
   if (queue.thread == the_core) {
     const bool must_leave = queue.now >= busy_queue || (core > busy_core && queue.now > 0);
-    return must_leave || (queue.now >= queue_in_use && is_best_roomy) ? *best : the_core;
+    return must_leave ? *best : the_core;
   }
-  const double others = cpu[queue.thread.value] - queue.lately;
-  const bool fits_the_core =
-      !queue.is_a_ring && queue.lately < quiet_queue && core + queue.lately < quiet_core;
-  if (fits_the_core && (queue.is_idle() || (others >= roomy_worker && !is_best_roomy)))
+  if (!queue.is_a_ring && queue.lately < quiet_queue && core + queue.lately < quiet_core)
     return the_core;
   if (!usable[queue.thread.value]) return *best;
   // By a margin, or noise would have two queues change places for ever.
+  const double others = cpu[queue.thread.value] - queue.lately;
   const bool is_better = others >= roomy_worker && cpu[best->value] + queue.lately / 2 < others;
   return is_better ? *best : queue.thread;
 }
