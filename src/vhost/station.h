@@ -8,6 +8,7 @@
 #pragma once
 
 #include <bitset>
+#include <list>
 
 #include "vhost/block_device.h"
 
@@ -44,7 +45,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   bool poll() override;
   bool prepare_to_sleep() override;
   void stay_active();
-  bool has_news_of_copies() const;
+  bool has_news_of_orders() const;
 
   Lane& lane() { return device_.image_queue().lane(thread_); }
   void take_offers();
@@ -70,6 +71,8 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   Task<bool> wait_to_repeat();
 
   void give(const Order& order);
+  bool push(const Order& order);
+  void push_late_orders();
   Task<bool> have_copied(Order order);
   void ring_proxy();
   void flush();
@@ -80,7 +83,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   EventLoop& loop_;
   HatchMemory& memory_;
   Hatch& hatch_;
-  Channel& channel_;
+  RingChannel& channel_;
   const Descriptor bell_;
 
   bool is_active_ = false, is_flush_due_ = false, is_closing_ = false;
@@ -88,7 +91,9 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   uint32_t next_offer_ = 0, offers_seen_ = 0, orders_seen_popped_ = 0, awaited_copies_ = 0;
   Semaphore::Permit turn_;  // no other front end has its lane
   ImageQueue::Debt debt_;
-  std::bitset<decltype(Channel::offers)::capacity> withdrawn_;
+  std::bitset<decltype(RingChannel::offers)::capacity> withdrawn_;
+  uint32_t orders_given_ = 0, end_of_room_ = 0;  // as their queue counts
+  std::list<Order> late_orders_;
   Callback flush_;
   Signal copied_{loop_}, ended_{loop_};
   TaskGroup tasks_{loop_};
