@@ -1,6 +1,7 @@
 # A list of the leaves in use
 
 **Result.** A file keeps a bit for each wide leaf, which says whether any plane has an entry there. Nobody reads the other leaves.
+On a large image with scattered writes that cuts what is read six to nine times. It is not enough for `send -i`, which still reads 50 bytes for each that it sends.
 
 ## The problem
 
@@ -29,7 +30,19 @@ Two changes need no format. A load reads only from the first to the last leaf th
 
 ## Measured
 
-`./dev bench large-week` has these cases.
+That image, at 1 ms, once before and once after, on a machine with a load of over 100. Trust the counts, which include heartbeats and reading ahead, and not the times.
+`./dev bench large-week` has the same cases.
+
+| | Before | After | Aim |
+|---|---:|---:|---:|
+| A cold read of 4 KiB | 252 KiB, 8.8 commands | 41 KiB, 3.4 | 64 KiB, 3 |
+| `snapshot list` | 1,035 MiB, 5.5 s | 132 MiB, 1.1 s | 0.5 s |
+| `info` | 1,040 MiB, 16 s | 114 MiB, 2.5 s | 0.5 s |
+| `send -i` of 6 MiB | 1,781 MiB, 11 s | 295 MiB, 2.5 s | 60 MiB |
+| Written for each 4 KiB, in the first week | 115 KiB | 116 KiB | |
+
+The bytes fell by the list and the shorter loads together, since a load is shorter only where the list says so. Keeping many leaves under way saves only time, and was not measured by itself.
+It costs bytes: a list of changes comes in parts, and each reads up to 18 leaves beyond its 82. Leaves are still born 16 at a time, which is the last row.
 
 ## What stands in the way of `send -i`
 
@@ -58,4 +71,4 @@ The second needs a page for each plane and stretch, and belongs with the packing
 A flattening now gives no block to a MiB that reads as zeros, so a clone of a preallocated disk stays thin. It still reads that MiB, and so does `send`.
 To skip it they would need a mark in the map for "reserved and never written", and then a first write there needs a journal record, which it does not today. That was not built.
 
-`status` and `du` read 16 leaves of each plane to look for a qcow2 header. They now read one.
+`status` and `du` read 16 leaves of each plane to look for a qcow2 header. They now read one. That was not measured.

@@ -34,7 +34,9 @@ Four hosts, 2,048 changed pages, an array of 1 ms, on a machine with a load of 8
 | A first trial, on 12 hosts, with heartbeats' writes in its count | 9.1 | 7.0 | 1,222 |
 | This | 3.7 | 3.4 | 1,845 |
 
-The least is 3: two reads that must agree, and one write. The rest is leaves, the journal and the regions' claims. The rate is now set by the pace alone.
+The least is 3: two reads that must agree, and one write. The rest is leaves, the journal and the regions' claims.
+Those rows had the old pace of seven steps for all hosts, under which that night takes 2.3 hours in place of 12.8. With the array's scheduler and eight hosts it takes 0.5 hours, or 3.6 at 5 ms.
+These nights are scaled from single runs of a few seconds. `./dev bench deletion` has the case at 1 ms.
 A fill used to read the whole span of each 256 KiB. It now reads only its runs, and gaps of up to two pages. That gains nothing at one page for each MiB, and was not measured by itself.
 
 ## What the trial lacked
@@ -60,3 +62,9 @@ The last two are why a backup that takes a snapshot, reads it and deletes it sti
 
 - Upward fills seemed to need no first hide. But a shed version becomes the guest's own once its snapshot goes, and is then filled with pages that an old reader lease may still take from it. So every batch with a fill begins with one.
 - The test of a first clone against a fill kept passing without its guards, because its one page now went downwards. It has both directions now.
+- Random seeds merge down only about twice in a hundred runs. So `thirty_nights_with_crashes_keep_every_snapshot_and_leak_no_block` does it 70 times in each. 60 of those found nothing.
+
+## What is left: space
+
+A changed page still holds a MiB until its snapshot goes, or 256 times its size. Packing sealed versions into shared blocks was not built.
+It could use the same steps: copy the pages to where nobody reads, hide, switch the entry, hide, and free. But an entry would need an offset in its block, and a block a count of its entries.

@@ -1,6 +1,6 @@
 # A clone is sent as its changes
 
-**Result.** `atsfs send -i TEMPLATE@NAME CLONE@NAME` sends what a clone has written, and `atsfs receive --origin` makes a clone of the template's copy. This holds.
+**Result.** `atsfs send -i TEMPLATE@NAME CLONE@NAME` sends what a clone has written, and `atsfs receive --origin` makes a clone of the template's copy. Eight clones with 8 MiB of changes take 8 MiB of streams, where they took 512 (`./dev bench clone-streams`). This holds.
 
 ## The problem
 
