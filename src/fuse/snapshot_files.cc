@@ -169,11 +169,13 @@ class SnapshotRequest {
     const DataRequest wanted = *DataRequest::parse(request_.buffer);
     const std::shared_ptr<Volume> volume = co_await request_.volume();
     const auto reader = nodes_.shared_reader(request_.inode, volume);
-    BufferPool::Buffer memory(filesystem_.read_buffers, party_.key(), wanted.bytes);
-    const iovec into = co_await memory.take();
     const uint64_t opening = body<fuse_read_in>().fh;
     const bool is_a_guests =
         filesystem_.snapshot_holds.has(opening) && !nodes_.copiers.contains(opening);
+    // Chores keep their buffers while they wait, so all of one user's share a part of the pool.
+    const Party party = is_a_guests ? party_ : Party{Party::Kind::user, request_.header.uid};
+    BufferPool::Buffer memory(filesystem_.read_buffers, party.key(), wanted.bytes);
+    const iovec into = co_await memory.take();
     CO_ASSIGN(const uint64_t length,
               co_await (is_a_guests ? reader->snapshot.read(wanted.offset, {&into, 1})
                                     : read_as_a_chore(*reader, wanted.offset, into)));

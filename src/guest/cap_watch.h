@@ -1,6 +1,6 @@
 // Keeps each open image's Limiter and quotas in step with the LUN, where any host may change them.
 // It reads them when an image is opened, and then only while that has requests and a slot has
-// told of a change. On a volume that lacks Feature::advice it reads them every two seconds.
+// told of a change. While the slots cannot tell, it reads them every two seconds.
 #pragma once
 
 #include "base/signal.h"

@@ -32,6 +32,6 @@ Task<bool> awaits_only_heirs(ImageContext& context, const FileRecords& records,
 
 // One turn at a file whose root says `collection_due`.
 Task<Result<Tidied>> collect(Image& image, TidyTurn& turn, Freeing& freeing, TidyQueue::Job& job,
-                             FreeingPace::Step step, CollectorsTurn kind);
+                             ChorePace::Step step, CollectorsTurn kind);
 
 }  // namespace atsfs

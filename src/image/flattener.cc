@@ -44,8 +44,8 @@ struct Flattener {
   bool goes_on() { return turn.goes_on(TidyTurn::Release::goes_first); }
   Task<Result<Tidied>> run();
   Task<Status> walk(TaskGroup& copies);
-  Task<Result<FreeingPace::Step>> next_step(TaskGroup& copies);
-  Task<> copy(LogicalBlock logical, FreeingPace::Step step);
+  Task<Result<ChorePace::Step>> next_step(TaskGroup& copies);
+  Task<> copy(LogicalBlock logical, ChorePace::Step step);
   Task<Result<bool>> leave_the_origin();
   Task<Result<Tidied>> let_the_origin_go();
 };
@@ -96,7 +96,7 @@ Task<Status> Flattener::walk(TaskGroup& copies) {
     while (goes_on() && !map.is_loaded(cursor)) CO_TRY(co_await map.load(cursor, Lane::background));
     if (!goes_on()) co_return fail(lease_is_changing());
     if (!depends_on_its_origin(map, cursor)) continue;
-    CO_ASSIGN(FreeingPace::Step step, co_await next_step(copies));
+    CO_ASSIGN(ChorePace::Step step, co_await next_step(copies));
     if (trouble) trouble = check_headroom(context, 1 + copies.running());
     if (!trouble) break;
     uncopied.insert(cursor);
@@ -106,14 +106,14 @@ Task<Status> Flattener::walk(TaskGroup& copies) {
 }
 
 // A brief turn has the caller's step, and takes only those that are to be had at once.
-Task<Result<FreeingPace::Step>> Flattener::next_step(TaskGroup& copies) {
+Task<Result<ChorePace::Step>> Flattener::next_step(TaskGroup& copies) {
   if (!is_brief) co_return co_await freeing.pace.begin_step(bytes_of_a_step);
-  FreeingPace::Step step = freeing.pace.try_step(bytes_of_a_step);
+  ChorePace::Step step = freeing.pace.try_step(bytes_of_a_step);
   if (!step) co_await copies.wait_until_fewer_than(std::max<size_t>(copies.running(), 1));
   co_return std::move(step);
 }
 
-Task<> Flattener::copy(LogicalBlock logical, [[maybe_unused]] FreeingPace::Step step) {
+Task<> Flattener::copy(LogicalBlock logical, [[maybe_unused]] ChorePace::Step step) {
   const Result<Pass> pass = turn.step();
   Status copied = pass ? ok() : fail(pass.error());
   if (copied)
@@ -157,7 +157,7 @@ Task<Result<Tidied>> Flattener::let_the_origin_go() {
 }  // namespace
 
 Task<Result<Tidied>> flatten(Image& image, TidyTurn& turn, Freeing& freeing, TidyQueue::Job& job,
-                             FreeingPace::Step step, bool is_brief) {
+                             ChorePace::Step step, bool is_brief) {
   if (!is_brief) step.reset();
   Flattener flattener{image.context(), image.content(), turn, freeing, job, is_brief};
   co_return co_await flattener.run();

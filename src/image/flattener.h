@@ -15,6 +15,6 @@ namespace atsfs {
 
 // One turn at a file whose root says `is_flattening`. Others may be waiting for a brief one to end.
 Task<Result<Tidied>> flatten(Image& image, TidyTurn& turn, Freeing& freeing, TidyQueue::Job& job,
-                             FreeingPace::Step step, bool is_brief);
+                             ChorePace::Step step, bool is_brief);
 
 }  // namespace atsfs

@@ -49,7 +49,7 @@ std::span<const Discarded> FreeBatch::take_blocks_in(RegionIndex region) {
   return std::span(blocks_).subspan(first, end - first);
 }
 
-Task<Status> FreeBatch::free_all(FreeingPace::Step step) {
+Task<Status> FreeBatch::free_all(ChorePace::Step step) {
   TaskGroup visits(context_.session.runtime());
   while (step && goes_on()) {
     visits.spawn(visit(next_region(), std::exchange(step, nullptr)));
@@ -63,9 +63,9 @@ Task<Status> FreeBatch::free_all(FreeingPace::Step step) {
 Task<Status> FreeBatch::free_for(Duration limit, std::optional<Pass> awaited) {
   Runtime& runtime = context_.session.runtime();
   if (awaited) awaited_.emplace(std::move(*awaited));
-  std::vector<FreeingPace::Step> more_steps;
+  std::vector<ChorePace::Step> more_steps;
   while (more_steps.size() + 1 < blocks_.size()) {
-    FreeingPace::Step step = freeing_.pace.try_step();
+    ChorePace::Step step = freeing_.pace.try_step();
     if (!step) break;
     more_steps.push_back(std::move(step));
   }
@@ -85,7 +85,7 @@ Task<Status> FreeBatch::leave(TaskGroup& visits) {
   co_return status_ ? context_.session.alive() : status_;
 }
 
-Task<> FreeBatch::visit(RegionIndex index, [[maybe_unused]] FreeingPace::Step step) {
+Task<> FreeBatch::visit(RegionIndex index, [[maybe_unused]] ChorePace::Step step) {
   freeing_.last_visited = index;
   std::vector<Share> shares;
   for (FreeBatch* batch : freeing_.batches) {

@@ -18,7 +18,6 @@ inline constexpr Duration brief_turn = 100ms;
 inline constexpr size_t batch_blocks = 32 * 1024;
 
 class FreeBatch;
-using FreeingPace = ChorePace;
 
 // What all freeing on a host shares.
 struct Freeing {
@@ -40,7 +39,7 @@ class FreeBatch {
 
   // Call one of these, once. Both end early with the turn, and skip regions that a peer owns.
   // This one spends `step` on the first region, and waits for the pace before each other.
-  Task<Status> free_all(FreeingPace::Step step);
+  Task<Status> free_all(ChorePace::Step step);
   // This one is for a turn that others wait for. It works within the caller's step and those that
   // are to be had at once, and stops after `limit`. `awaited` is dropped once some frees are made.
   Task<Status> free_for(Duration limit, std::optional<Pass> awaited);
@@ -58,7 +57,7 @@ class FreeBatch {
   bool goes_on() { return !is_complete() && !context_.session.is_fenced() && turn_.step(); }
   RegionIndex next_region();
   std::span<const Discarded> take_blocks_in(RegionIndex region);
-  Task<> visit(RegionIndex index, FreeingPace::Step step);
+  Task<> visit(RegionIndex index, ChorePace::Step step);
   Task<> free_blocks(std::span<const Discarded> blocks, HeldRegion& region);
   Task<Status> leave(TaskGroup& visits);
 

@@ -36,7 +36,7 @@ struct Turn {
   TidyTurn& tidy_turn;
   Freeing& freeing;
   TidyQueue::Job& job;
-  FreeingPace::Step step;  // for all but the visits of a large batch
+  ChorePace::Step step;  // for all but the visits of a large batch
 
   Task<Result<Tidied>> tidy(TidyTurn::Kind kind);
   Task<Result<Tidied>> collect_garbage(CollectorsTurn kind, Tidied of_discards);
@@ -271,7 +271,7 @@ Task<Result<Tidied>> tidy_once(std::shared_ptr<Image> image, Freeing& freeing,
   };
   if (is_in_the_wrong_line()) co_return Tidied::more;
 
-  CO_ASSIGN(FreeingPace::Step step, co_await freeing.pace.begin_step());
+  CO_ASSIGN(ChorePace::Step step, co_await freeing.pace.begin_step());
   TidyTurn tidy_turn(*image);
   const Result<TidyTurn::Kind> kind = co_await tidy_turn.begin();
   Result<Tidied> outcome = Tidied::blocked;

@@ -54,7 +54,7 @@ Task<Result<bool>> review(ImageContext& context, Content& file, TidyQueue::Job& 
 
 }  // namespace
 
-Task<Status> look_for_heirs(ImageContext& context, FreeingPace& pace, FileId file,
+Task<Status> look_for_heirs(ImageContext& context, ChorePace& pace, FileId file,
                             TidyQueue::Job& job) {
   const Geometry& geometry = context.geometry();
   std::vector<Epoch> walking;
@@ -66,7 +66,7 @@ Task<Status> look_for_heirs(ImageContext& context, FreeingPace& pace, FileId fil
     const FileIndex first = place_of(std::ranges::min(walking, {}, place_of));
     // The heir at which a walk has rested is most likely still there.
     end = first + std::min(first == end ? files_per_read : 1, geometry.files - first.value);
-    CO_ASSIGN(const FreeingPace::Step step, co_await pace.begin_step());
+    CO_ASSIGN(const ChorePace::Step step, co_await pace.begin_step());
     CO_ASSIGN(const Bytes table, co_await context.session.read_table(
                                      geometry.lease(first), 2 * (end - first), Lane::background));
     std::erase_if(walking, [&](Epoch epoch) {

@@ -11,7 +11,7 @@
 namespace atsfs {
 
 // Takes the job's walks as far as they go now. It needs no lease.
-Task<Status> look_for_heirs(ImageContext& context, FreeingPace& pace, FileId file,
+Task<Status> look_for_heirs(ImageContext& context, ChorePace& pace, FileId file,
                             TidyQueue::Job& job);
 bool has_a_finished_walk(const ImageContext& context, const TidyQueue::Job& job);
 

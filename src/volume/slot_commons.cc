@@ -56,6 +56,7 @@ std::optional<uint64_t> policy_stamp(const Registry& registry, Features features
   if (!features.has(Feature::advice)) return std::nullopt;
   uint64_t stamp = 0;
   for (const Peer& peer : registry.peers()) {
+    if (peer.is_live() && peer.watched_ticks > 1) return std::nullopt;
     const SlotRecord& slot = peer.record;
     const uint64_t changes = decode_demand(slot.bulletin.advice).policy_changes;
     for (const uint64_t part : {uint64_t(slot.number), uint64_t(slot.state), changes})

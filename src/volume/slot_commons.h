@@ -33,7 +33,8 @@ class SlotCommons final : public Commons {
 };
 
 // It differs once any host has announced a change of policy, or may have died before it could.
-// Nothing until Feature::advice is on.
+// Nothing while a host is silent, since it may have a change to tell, or until Feature::advice is
+// on.
 std::optional<uint64_t> policy_stamp(const Registry& registry, Features features);
 
 }  // namespace atsfs

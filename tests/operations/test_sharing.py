@@ -134,7 +134,7 @@ def test_a_weight_is_seen_by_every_host_and_a_bad_one_changes_nothing(lab):
     assert weight(there, "off") is None and weight(here) is None
 
 
-@pytest.mark.parametrize("change", ["limit", "move"])
+@pytest.mark.parametrize("change", ["limit", "move", "move and die"])
 def test_a_busy_image_hears_of_a_change_on_another_host(lab, change):
     """It has been in use for so long that its host has stopped reading its limit."""
     here, there = lab.hosts
@@ -151,6 +151,8 @@ def test_a_busy_image_hears_of_a_change_on_another_host(lab, change):
             lab.atsfs("limit", here.mount / "quiet", "--iops", "7")
         else:
             (here.mount / "quiet").rename(here.mount / "limited" / "quiet")
+        if change == "move and die":
+            here.kill()
         wait_until(lambda: "iops=7 bandwidth=0" in caps(), "the new limit", 60)
 
 
