@@ -43,6 +43,7 @@ def beside_quiet_guests(
     """The array's use is that of its busiest part, from the end of the onset."""
     seconds, onset = contest.scaled((10, ONSET_SECONDS), (1, 0))
     calm = contest.measure(subject, quiet, contest.scaled(4, 1))
+    time.sleep(onset)  # reading back makes the quiet guests busy for a moment
     used: Counter[str] = Counter()
 
     def watch_the_array() -> None:

@@ -3,6 +3,8 @@
 **Result.** All hosts together have about six steps of freeing under way, and one visit to a region frees every waiting file's blocks there.
 In the simulation a trim by 16 hosts took a guest's p99 from 0.29 to 5.8 ms without the pace, and less than doubles it with it.
 
+[The scheduler](scheduler.md) has since replaced this pace, and keeps its seven steps as a floor.
+
 ## The problem
 
 Each host ran 8 jobs of 16 regions at once, and nothing slowed them. On c9a541fd a trim by 48 hosts took guests' p99 from 5.6 to 275 ms, on an array of

@@ -53,11 +53,38 @@ These are quiet guests' p99 in ms, and the array's use, at 1 ms. Each row adds o
 - On an array that slows to 40 ms by itself, a flood keeps 94% of its rate. **Beside another LUN's flood it keeps only about 60%** of what it would get with no scheduler, since part of that queue is its own. Earlier versions kept 40%, and the test asks for a third.
 - In a few runs of a hundred a quiet image was held, as the first queue drained in a burst and took its host over 500 a second. That now needs a slower average too, and none is held in 150 runs.
 
+## On real processes
+
+`./dev bench floods,all-chores,weights,lone-guest,mount-storm` ran three times on a machine of 32 cores, against the same tree without the scheduler, and with nothing zeroed ahead.
+To save time four fleets ran at once, on eight cores each. **That disturbed many calms,** which were 1.9 to 13 ms at 1 ms, so the ratios below are to the undisturbed calm: 2.0 ms, and 6.1 at 5 ms.
+These are quiet guests' p99 in ms from the third second, in each of the runs.
+
+| | Before | With the scheduler | To calm | The array's use |
+|---|---|---|---|---|
+| Floods of 4 KiB, sockets, 1 ms. Thick has 170 | 46, 46, 46 | 9.3, 8.1, 8.7 | **4.3** | 99% |
+| Files, 1 ms | 35, 56, 45 | 8.3, 9.5, 11.8 | **4.8** | 97% |
+| Sockets, 5 ms | 46, 47, 46 | 14.4, 13.0, 13.8 | 2.3 | 100% |
+| Files, 5 ms | 46, 35, 25 | 14.1, 13.4, 13.5 | 2.2 | 99% |
+| All chores, sockets, 1 ms | 2,248, 2,265, 2,366 | 6.5, 6.3, 6.2 | 3.1 | 70% |
+| Files, 1 ms | 123, 111, 134 | 6.9, 6.7, 6.7 | 3.3 | 70% |
+
+- **At 1 ms the floods miss the target of 4.** The array is 99% used where 70% would do, so a lower target delay has room. But floods of 1 MiB need the present one to reach 70%.
+- **The runs were cut off before the floods of 1 MiB, and before the chores at 5 ms.** One run on an overloaded machine had 9.0 ms beside 1 MiB on sockets, with the array only 62% used.
+- With the first two seconds, the floods' p99 on sockets was 44 ms, as before. On files it was 61 to 283 ms, which is worse than before. The quiet guests had just read everything back, and may have been held for that. The scenario now waits first.
+- Weights of 1 and 3 gave 3.30, 3.24 and 3.22 on sockets.
+- One busy guest made 9,986 requests a second, against 9,932 to 9,985. A quiet host sent 1.011 commands for each request, against 1.14.
+- 240 hosts with `--wait-for-lun` were all up in 11 s, and none was fenced, in one run. Before, the daemon gave up at its first unanswered login, and that option covered only the look at the LUN before it.
+
 ## Limits and their changes
 
 Every active image was read each two seconds, for a new limit. A host now counts its changes of limits, quotas, weights and directories in its slot. Peers read again when any count or incarnation moves, which covers a host that died before it could tell. They also read every two minutes.
+At first that was all, and a change whose host was killed before its next heartbeat took 115 s to be felt, since nobody needed that host taken over. So hosts poll again while any peer is silent.
 
 A directory's total limit has one bucket on each host. Each host tells what part it uses, or that it wants more, and all divide it alike. Hosts that begin together each take all of it until they have heard.
+
+## Backups' buffers
+
+A read of a snapshot takes its buffer before it waits for a step, or steps would be held while waiting for memory. With a share of the pool for each descriptor, 64 readers took a quiet guest's median on their host to 2.1 s. All of one user's now have one share.
 
 ## What keeps its own pace
 
