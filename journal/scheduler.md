@@ -82,6 +82,8 @@ At first that was all, and a change whose host was killed before its next heartb
 
 A directory's total limit has one bucket on each host. Each host tells what part it uses, or that it wants more, and all divide it alike. Hosts that begin together each take all of it until they have heard.
 
+Beside a tenant of weight 1,000 on its own host, an image fell to one request a second, and a flush behind 24 reads took 26 s. Its weight now never makes it wait over 50 ms for a turn.
+
 ## Backups' buffers
 
 A read of a snapshot takes its buffer before it waits for a step, or steps would be held while waiting for memory. With a share of the pool for each descriptor, 64 readers took a quiet guest's median on their host to 2.1 s. All of one user's now have one share.

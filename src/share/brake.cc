@@ -12,7 +12,8 @@ namespace {
 constexpr double burst_of_a_host = 0.0005, burst_of_an_image = 0.05;
 // Images with equal parts then simply take turns.
 constexpr double slack_of_a_part = 1.02;
-constexpr double longest_turn_seconds = 1;
+// However light its weight, an image gets through a deep queue before its guest gives up.
+constexpr double longest_turn_of_a_host = 1, longest_turn_of_an_image = 0.05;
 // A slower answer has waited for space, a peer or a stall.
 constexpr double longest_answer_in_targets = 4;
 constexpr Duration longest_exact_wait = 1ms;
@@ -54,10 +55,10 @@ LinePlace Brake::charge(Instant now, uint64_t bytes) {
   line.advance(now);
   const double cost = cost_of(bytes) * load(), speed = line.speed();
   use_ += cost * line.latency_;
-  const double longest = longest_turn_seconds * speed;
-  line.end_ = std::max(line.end_, line.front_ - burst_of_a_host * speed) + std::min(cost, longest);
+  line.end_ = std::max(line.end_, line.front_ - burst_of_a_host * speed) +
+              std::min(cost, longest_turn_of_a_host * speed);
   // With a turn to spare, or images that began together would stay together.
-  const double turn = std::min(cost / (part_ * slack_of_a_part), longest);
+  const double turn = std::min(cost / (part_ * slack_of_a_part), longest_turn_of_an_image * speed);
   earliest_ = std::max(earliest_, line.front_ - turn - burst_of_an_image * speed) + turn;
   return last_place_ = std::max(earliest_, line.end_);
 }
