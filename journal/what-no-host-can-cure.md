@@ -50,6 +50,9 @@ The proof does not cover a disk from another volume or a LUN's copy, whose reque
 
 ## A background snapshot that is followed by writes
 
+**This proof fell in part.** It holds only without `auto-read-only`, which `-drive` has by default. The source shows that a true save makes the disks inactive, that a background snapshot does not,
+and that such a file is open to write only while some node may write it. So there a true save opens the disk again to read, and [`atsfs ticket` now waits for that](bugs/told-ticket-outlasted-writes.md#a-save-that-shows).
+
 This is L660. In history A a guest with no locks writes X, is stopped and saved, and the operator asks for its ticket. In B it gets a `background-snapshot`, then writes X, is stopped, and the operator asks.
 A save by such a QEMU makes no call on its disk but a flush, and so does a stop. The snapshot's thread, its descriptors and its protection of memory can all come and go between two requests.
 So the daemon has the same calls and finds the same process, and must print a ticket that stays good in A. At the restore QEMU reads the save itself, and the ticket is the operator's word for which save that is.
@@ -57,7 +60,8 @@ So the daemon has the same calls and finds the same process, and must print a ti
 With `--last` locks do not help. Proxmox hibernates a guest without giving up its disks, and then ends it. That is X, a flush and an exit, just as in B if the guest quits.
 
 To refuse both would leave every such save only `--unchecked`, which admits B too. Writes [after the question](bugs/told-ticket-outlasted-writes.md) do void the ticket.
-**It assumes** that these saves must be restorable, and that the daemon reads neither QEMU's monitor nor its private memory. What it says of QEMU's snapshot is recalled, and was not traced.
+**It assumes** that these saves must be restorable, and that the daemon reads neither QEMU's monitor nor its private memory. A second reader checked the rest against QEMU's `bg_migration_thread`, as first posted: it stops the guest, saves the devices without making the disks inactive, and starts it again.
+The snapshot was not traced. To make `--last` refuse a guest that never gave up its disk was considered again, and would refuse Proxmox's hibernation to other storage.
 
 ## `loadvm` while a socket's disk has no driver
 
@@ -68,7 +72,17 @@ A refusal on that ground would fail A's disk at every reboot for as long as the 
 So it would be one more guess, which costs rightful guests their disks and closes nothing. It was not built.
 **It assumes** that a guest must be able to reboot, and that the daemon does not read QEMU's monitor. Test: `test_loadvm_is_refused_although_the_guest_had_reset_its_disk`.
 
+A further reader tried three ways with QEMU's source, and the proof stands.
+
+- In `vhost-user-blk.c` a change of status sends nothing unless the device starts or stops, and a reset only frees the table of requests.
+- Later versions send the back end a reset even for a device that is not started. But `loadvm` resets the machine just as a reboot does, so the message is the same.
+- An old ticket that turns up again at an old ring's place would show a `loadvm`. But the guest may have reused that page before its `savevm`, so its absence shows nothing.
+
 ## A killed command of 3b9bbe59
+
+**This proof covers only arrays with a list of initiators, so L196 is a bug again.** It shows that no host can know, but a host need not know. Where the array admits a second name and shows it the same LUN,
+a command could register under that one, and keep `NAME:observer` for arrays that refuse it. That was not built: it adds a failed login to every command on those arrays, and a comparison of LUNs before any key.
+A reset of the LUN before each registration was considered too. It would disturb every host at every command, and does not reach a write that is still in a socket.
 
 This is L196. That release's commands wrote as `NAME:observer`, and recorded nothing of their sessions. In history A such a command ended in order. In B it was killed, its key has been removed since, and its writes wait at a portal that this machine does not reach.
 The keys, the LUN and this machine's disk are the same. Under the reservation no sector can be read without a key, so no record that a later release left can be consulted first.

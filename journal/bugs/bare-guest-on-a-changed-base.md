@@ -6,14 +6,23 @@
 
 **Fix.** A guest's token records how a file stood when it got its reader lease, since a save ends that lease. `atsfs ticket` adds that for each such file of the volume, by inode, and `atsfs handoff --ticket` compares them.
 
-**What remains.** An overlay outside the volume, for which no word is given at all; `--last` and `--process`, which Proxmox uses; a write between the word and the start; and a base that is renamed away for another.
+A review found four more ways, which are closed:
+
+- **A write between the word and the start.** The word's record keeps the list, and the daemon judges it again before the guest's first hold.
+- **A base that is renamed away for another.** By then the guest must have opened each listed file. One that loads its state locks while it still opens files, so `handoff` also refuses a header that names an unlisted file.
+- **A snapshot that is made again under its name.** The ticket lists the snapshots that the headers name.
+- **`--process` and `--last`.** The first now prints the list. For the second the guest has ended, so the list is what the headers name at that moment.
+  Proxmox gives `--no-media`, since it makes a cloud-init image anew at each start.
+
+**What remains.** A guest that writes nothing on the base's volume, for which no word is given at all. A write before `--last` is asked, and with that or `--no-media` a base that no header names.
 
 **Not chosen.**
 
+- A hash of each base's path in the ticket. A symbolic link or a moved directory would pass it.
 - A word for every file that an arriving guest only reads. That closes it, but Proxmox would need one for each ISO, and guests that share one would take each other's words.
 - A note on each base of how it stood when any guest first read it, and a refusal of arrivals once it has changed. It needs no word and covers an overlay elsewhere. But one update of a template or an ISO
   would refuse every later restore onto it, also under Proxmox, and a base that is replaced would pass.
 
-**Cost.** The text of such a ticket is longer. One read for each base at the word.
+**Cost.** The text of such a ticket is longer. One read for each base at the word, and one at the start. A guest that is restored without one of its media needs the first 16 digits.
 
 **Test.** `tests/guests/test_bases_in_tickets.py`.

@@ -20,12 +20,17 @@ libvirt gives a save's header the XML's length and 64 KiB of room, and `save-ima
 
 **Fix.** A mark has up to 4,095 spaces of padding, by a hash of its tickets and bases, and says how long the rest of the XML is. A save passes if its XML has the first length, or if its mark and that rest add up to it. So `save-image-edit` still needs no step.
 
-**What remains.** A later XML passes by chance once in 4,096, or twice if it has been edited too. One from an earlier version's hook has no padding, and passes.
+**What remains.** A later XML passes by chance once in 4,096, or twice if it has been edited too. Two XMLs from an earlier version's hook have no padding, and pass if they are equally long.
+Any other replaced XML of that version is now refused, even a rightful edit, since nothing tells the two apart.
+
+A review found that an editor which renames the mark's prefix, as Python's ElementTree does, got a rightful restore refused. So only the mark's values are counted now.
+It read libvirt's `virQEMUSaveDataWrite` too, which has the 64 KiB. A version with the sparse format was not to be had; if that left other room, every restore would need `--unchecked`.
 
 **Not chosen.**
 
 - A feature of the mark that libvirt's parser drops, which would show every replacement exactly. As recalled from its source, libvirt already copies a definition through its parser as it saves.
 - A length that only ever grows. It needs a write to the volume before each marking, and a full volume must not stop a migration.
+- Padding by the disk's tenure, which the volume already has. A guest can get a new ticket in the same tenure, and then two marks would be sure to agree.
 - A digest of the save, taken as it is made. No hook is told the file, so the follower would have to catch libvirt's helper at work, and a quick save would be refused.
 
 **Cost.** A domain's XML is 2 KiB longer on average, and is marked once more whenever its length changes. A save needs `--unchecked` if it is edited, and was made with `--xml` or within a second of such a change. Only libvirt 9.0 was tested.

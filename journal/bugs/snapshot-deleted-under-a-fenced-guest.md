@@ -10,6 +10,12 @@
 
 **Cost.** A dead host's snapshots cannot be deleted until then. Nothing can be recorded before `atsfs upgrade`, so until then no guest may open a snapshot (`test_no_guest_starts_on_a_snapshot_before_the_upgrade`).
 
-**What remains.** An older daemon gave each opening of a snapshot the handle 0, and saved nothing of it. So its successor cannot tell that an idle guest has one: L150.
+**An older daemon** gave each opening of a snapshot the handle 0, and saved nothing of it. So a daemon that inherits any snapshot's node counts each QEMU's descriptors of it, in a child, and asks no filesystem.
+A QEMU with more descriptors than holds gets one, until a later count finds them closed. A guard plays the older daemon in `test_a_snapshot_is_kept_for_a_guest_whose_opening_an_older_daemon_did_not_save`; the two releases themselves were not run.
+
+To refuse the reload was not possible: the mount's options and the saved state are the same whichever release made the mount. To hold every inherited node until the kernel forgets it would cover hidden processes too,
+but the kernel keeps an unused name for as long as it likes, and dropping that name would detach any mount on it.
+
+**What remains** is a QEMU that the daemon cannot see: L150.
 
 **Test.** `test_a_snapshot_is_kept_for_a_guest_whose_host_is_fenced`.

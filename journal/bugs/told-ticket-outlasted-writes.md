@@ -15,3 +15,12 @@
 **Cost.** A migration that names its source's ticket needs `--process`, as it does with locks.
 
 **Test.** `test_the_ticket_of_a_guest_with_no_locks_ends_with_its_next_write`.
+
+## A save that shows
+
+A QEMU with `auto-read-only` opens its disk first to read and then to write, and a true save reverses that. The daemon records the first in that guest's entry, which outlasts a restart.
+`atsfs ticket` then refuses while its latest opening can write. It goes by the latest, since the kernel tells of the other's close late. So writes before the question remain only for a guest that has neither locks nor that option.
+
+**Not chosen.** Refusing every guest whose disk is open to write. A plain `-blockdev` could then never get a ticket without `--process`, which checks nothing.
+
+**Test.** `test_nor_for_one_with_no_locks_whose_save_would_show`.

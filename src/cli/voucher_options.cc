@@ -1,6 +1,7 @@
 #include "cli/voucher_options.h"
 
 #include "cli/listed_snapshots.h"
+#include "cli/named_bases.h"
 #include "cli/snapshot_calls.h"
 #include "lease/snapshot_ticket.h"
 #include "machine/control.h"
@@ -48,7 +49,10 @@ Status VoucherOptions::give(const std::string& image) const {
   if (source == "") return fail(Code::invalid, "--from needs a host's name; see 'atsfs hosts'");
   Json request = {{"command", "vouch"}, {"unchecked", unchecked}};
   ASSIGN(request["inode"], image_at(image));
-  if (ticket) request["ticket"] = *ticket;
+  if (ticket) {
+    TRY(check_named_bases(image, *ticket));
+    request["ticket"] = *ticket;
+  }
   if (snapshot) {
     ASSIGN(const ListedSnapshot found, find_snapshot(image, *snapshot));
     request["ticket"] = to_string(ticket_of(found.id.identity));

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "daemon/daemon.h"
-#include "daemon/saved_bases.h"
+#include "guest/saved_bases.h"
 #include "image/image.h"
 #include "image/tickets.h"
 #include "lease/file_records.h"
@@ -89,9 +89,8 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
   CO_ASSIGN(const Voucher voucher, voucher_in(request));
   const Result<int32_t> process = field<int32_t>(request, "process");
   if (process) CO_TRY(handles_of(daemon, file, *process));  // before the lease names this host
-  const std::string text = field<std::string>(request, "ticket").value_or("");
-  if (text.contains('+'))
-    CO_TRY(co_await check_bases(daemon->volume(), text.substr(text.find('+'))));
+  const std::string bases = bases_in(field<std::string>(request, "ticket").value_or(""));
+  CO_TRY(co_await check_bases(daemon->volume(), bases, std::nullopt));
   std::set<Process> guests;
   for (const Handle* handle : daemon->guests_handles(file)) guests.insert(handle->token().process);
   const bool names_its_own_target =
@@ -100,11 +99,26 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
             co_await redeem(daemon->volume(), file, voucher, names_its_own_target));
   if (process) {
     CO_ASSIGN(const std::vector<Handle*> handles, handles_of(daemon, file, *process));
+    daemon->vouchers().set_bases(file, handles.front()->token().process, credential, bases);
     for (Handle* handle : handles) tickets::show(*handle, credential);
   } else {
-    CO_TRY(daemon->vouchers().leave(file, credential));
+    CO_TRY(daemon->vouchers().leave(file, credential, bases));
   }
   co_return Json::object();
+}
+
+std::string bases_of(Daemon& daemon, Process guest, FileId disk) {
+  std::string text;
+  for (const auto& [file, meter] : daemon.activity().meters()) {
+    for (const Handle* handle : daemon.guests_handles(file)) {
+      const Token& token = handle->token();
+      if (file == disk || token.process != guest || token.unseen_from == Tenure{}) continue;
+      if (!token.guest.is_holding)
+        text += to_string(SavedBase{file.inode_number(), token.unseen_from});
+      break;
+    }
+  }
+  return text;
 }
 
 // Unless it is asked for the path, it answers from memory, so it works while the LUN does not.
@@ -145,8 +159,8 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   Json guests = Json::array();
   for (auto& [process, guest] : by_process) {
     guest["is_stopped"] = stopped.contains(process);
-    if (is_for_a_save) guest["bases"] = bases_of(*daemon, process, file);
-    guest["is_unsaved"] = unsaved.contains(process);
+    if (request.contains("for_a_save")) guest["bases"] = bases_of(*daemon, process, file);
+    guest["is_unsaved"] = unsaved.contains(process) || daemon->is_yet_to_give_up(process, file);
     guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
     guests.push_back(std::move(guest));
   }

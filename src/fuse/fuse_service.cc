@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <asio/posix/stream_descriptor.hpp>
@@ -10,6 +11,7 @@
 
 #include "base/completion.h"
 #include "base/hooks.h"
+#include "fuse/guest_tickets.h"
 #include "fuse/held_up.h"
 #include "fuse/leaseless_locks.h"
 #include "fuse/reader_rotation.h"
@@ -83,6 +85,7 @@ class FuseService final : public Service {
     // Only now, or the keeper's patience would never run out with daemons that die before this.
     tasks_.spawn(keep_a_keeper());
     requests_.spawn(tend_locks());
+    if (guard("unsaved_openings_are_found")) requests_.spawn(adopt_openings());
     co_return ok();
   }
 
@@ -113,6 +116,9 @@ class FuseService final : public Service {
   }
   void list_guests_handles(FileId file, std::vector<Handle*>& handles) override {
     filesystem_->files.list_guests_handles(file, handles);
+  }
+  bool is_yet_to_give_up(Process guest, FileId file) override {
+    return fuse::is_yet_to_give_up(filesystem_->files, guest, file);
   }
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
     filesystem_->files.list_stopped_disks(
@@ -219,6 +225,18 @@ class FuseService final : public Service {
       co_await stop_requested_.wait_for(gap_between_tendings);
       if (!connection_->stopping) co_await tend_leaseless_locks(filesystem_->files);
       if (!connection_->stopping) co_await filesystem_->snapshot_holds.tend();
+    }
+  }
+
+  Task<> adopt_openings() {
+    std::vector<SnapshotId> known;
+    for (const auto& [id, node] : mount_.records().all<SnapshotNodes::Saved>(Shelf::snapshots))
+      known.push_back(node.snapshot);
+    const std::string& number = mount_.device_number();
+    const dev_t device = makedev(std::stoi(number), std::stoi(number.substr(number.find(':') + 1)));
+    for (bool is_due = true; is_due && !connection_->stopping;) {
+      is_due = co_await filesystem_->snapshot_holds.adopt_openings(device, known);
+      if (is_due && !connection_->stopping) co_await stop_requested_.wait_for(gap_between_tendings);
     }
   }
 

@@ -9,6 +9,7 @@
 #include "base/hooks.h"
 #include "fuse/backing_files.h"
 #include "guest/plugged_disks.h"
+#include "guest/saved_bases.h"
 #include "image/early_reads.h"
 #include "image/image.h"
 #include "image/tickets.h"
@@ -78,6 +79,7 @@ Task<> hold_once_it_has_arrived(Opening& opening) {
 // A QEMU with no locks takes up a disk that it may write. An error of the array's must not keep it
 // from running, so its next change makes up for that.
 Task<Status> take_up(Request request, Opening& opening) {
+  CO_TRY(co_await check_saved_bases(request.filesystem, opening));
   co_await request.filesystem.host.link_watch().note_start(*opening.handle);
   const GuestState& guest = state_of(opening);
   if (guest.credential.is_missing()) {
@@ -220,6 +222,15 @@ Task<Credential> credential_of_a_tpm(Request request, Opening& opening, Process 
   co_return qemu == QemuOfATpm::arrives ? Credential::missing() : has_read_nothing;
 }
 
+// A mere probe of the file makes no seek, or is closed by now.
+bool is_opened_again_to_write(const Opening& opening) {
+  return opening.handle->token().is_open_for_writing && opening.program() != Program::tpm &&
+         std::ranges::any_of(opening.of_its_process(), [](const Opening* other) {
+           return !other->handle->token().is_open_for_writing && !other->marks.is_yet_to_seek &&
+                  !other->marks.flushed;
+         });
+}
+
 // Beneath an overlay its old disk would need no ticket, so it could migrate although that changed.
 Status check_may_get_another_file(OpenFiles& files, const Opening& opening) {
   const Process guest = opening.handle->token().process;
@@ -280,6 +291,23 @@ Task<Credential> first_credential(Request request, Opening& opening, Process gue
   co_return left && !is_outdated(*left, *opening.handle) ? *left : Credential::missing();
 }
 
+Task<Status> check_saved_bases(Filesystem& filesystem, Opening& opening) {
+  const Process guest = opening.handle->token().process;
+  const std::string bases = filesystem.host.vouchers().bases_for(opening.handle->id(), guest);
+  if (bases.empty() || state_of(opening).has_held || !guard("bases_are_checked_at_the_start"))
+    co_return ok();
+  const Startup startup = co_await filesystem.programs.startup_of(guest.id, opening.marks.user);
+  std::optional<std::set<FileId>> opened;
+  if (startup == Startup::over) opened = filesystem.files.files_of(guest);
+  co_return co_await check_bases(filesystem.host.volume(), bases, opened);
+}
+
+bool is_yet_to_give_up(OpenFiles& files, Process guest, FileId file) {
+  const Opening* const latest = files.find_latest(guest, file);
+  return latest && latest->handle->token().is_open_for_writing && !takes_locks(*latest) &&
+         files.is_reopener(guest, file) && guard("save_shows_by_a_reopening");
+}
+
 void excuse_backing_file(Host& host, Opening& opening) {
   if (!state_of(opening).credential.is_missing()) return;
   const bool has_a_reader_lease =
@@ -297,6 +325,8 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
     CO_TRY(check_may_get_another_file(request.filesystem.files, opening));
   if (handle.token().is_open_for_writing && !state_of(opening).has_held)
     CO_TRY(co_await announce_disk(request.filesystem.host, handle.token().process));
+  if (is_opened_again_to_write(opening))
+    request.filesystem.files.note_reopener(handle.token().process, handle.id());
   if (opening.program() == Program::tpm) CO_TRY(co_await refuse_a_second_tpm(request, opening));
   if (opening.program() == Program::guest && opening.marks.is_yet_to_seek)
     CO_TRY(co_await check_named_bases(request.filesystem, handle.token().process));

@@ -121,8 +121,10 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   co_await show_locks_that_outlast(opening, lock.owner, lock.range);
   const Status unlocked = co_await unlock(opening, lock.owner, lock.range);
   // It has taken effect, and its release is tried again. After an error QEMU keeps its other locks.
-  const bool is_only_late = failed_with(unlocked, Code::io) && is_qemus_byte(lock.range) &&
-                            runs_a_guest(opening.program());
+  const bool is_the_arrays =
+      failed_with(unlocked, Code::io) || failed_with(unlocked, Code::not_ready);
+  const bool is_only_late =
+      is_the_arrays && is_qemus_byte(lock.range) && runs_a_guest(opening.program());
   if (is_only_late) request.filesystem.failures.report(unlocked.error(), opening.handle->id());
   if (!is_only_late) CO_TRY(unlocked);
   const bool must_hear =

@@ -65,6 +65,7 @@ Task<Status> take_lease(Filesystem& filesystem, Opening& opening, const ByteLock
     co_return fail(Code::busy, "its exported guest waits for 'atsfs resume'; resume or end that");
   }
   if (wanted == Access::exclusive && wanted > before) {
+    CO_TRY(co_await check_saved_bases(filesystem, opening));
     excuse_backing_file(host, opening);
     // QEMU also copies its locks to each new descriptor.
     if (std::ranges::count(opening.of_its_process(), Access::exclusive, &Opening::access) == 0)

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/hooks.h"
 #include "fuse/data_request.h"
 #include "fuse/request.h"
 #include "image/snapshot_reader.h"
@@ -127,6 +128,8 @@ class SnapshotRequest {
     if (body<fuse_open_in>().flags & (O_ACCMODE | O_TRUNC)) co_return co_await answer(EROFS);
     CO_ASSIGN(const Attributes found, co_await find_attributes());
     CO_TRY(request_.caller().check_access(found.ownership, found.kind, right_to_read));
+    if (!guard("snapshots_opening_has_a_handle"))  // as in 3b9bbe59
+      co_return co_await answer_with(fuse_open_out{.open_flags = FOPEN_DIRECT_IO});
     const Program program = co_await request_.identify_caller(O_RDONLY);
     if (program == Program::qemu_img) nodes_.copiers.insert(request_.id);
     if (runs_a_guest(program)) {

@@ -122,7 +122,10 @@ Task<Status> NameLocks::unlock_if_left_locked(Name name) {
   while (is_locked_here(name)) CO_TRY(co_await session_.wait(unlocked_));
   locked_here_.try_emplace(name);
   Status status = co_await unlock(name);
-  if (may_be_mended(session_, status)) status.error().code = Code::io;  // so it is tried again
+  const bool is_an_outage =
+      failed_with(status, Code::not_ready) && guard("doubt_outlasts_an_outage");
+  if (is_an_outage || may_be_mended(session_, status))
+    status.error().code = Code::io;  // so it is tried again
   co_return status;
 }
 

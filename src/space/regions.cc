@@ -57,7 +57,10 @@ Task<Result<RegionPointer>> Regions::race_for(RegionPointer region) {
 }
 
 Task<Status> Regions::disown(RegionIndex index) {
-  CO_ASSIGN(RegionPointer region, co_await borrow(index));
+  Result<RegionPointer> borrowed = co_await borrow(index);
+  if (failed_with(borrowed, Code::not_ready) && guard("doubt_outlasts_an_outage"))
+    borrowed.error().code = Code::io;  // to be tried again
+  CO_ASSIGN(RegionPointer region, std::move(borrowed));
   // From here on it is in the set, and checkpoints see to it.
   if (region) (void)co_await give_back(std::move(region));
   co_return ok();

@@ -3,11 +3,13 @@
 import contextlib
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from cast import create
-from libvirt_site import AS_SHARED
+from cast import create, fill
+from lab_host import RESTART
+from libvirt_site import AS_SHARED, SOCKET
 from test_kept_definitions import kept_file, second_disk, wait_until_kept
 from test_leftover_definitions import lose
 from test_lost_domains import PATIENCE, Site, running
@@ -26,6 +28,7 @@ def site(make_lab):
     (place := lab.directory / "other").mkdir()
     with contextlib.ExitStack() as stack:
         site = Site(stack, lab, False, None, [{place: other.hosts[0].mount}, None])
+        site.other = other
         site.more = site.file_with(second_disk(place / "more"))
         for domain in ("vm", "web"):
             site.define_and_start(site.hosts[0], domain)
@@ -76,3 +79,37 @@ def test_no_such_disk_is_plugged_in_while_the_note_cannot_be_made(site):
     kept_file(dead, heir, "given").mkdir()
     assert "Input/output error" in dead.attempt("attach-device", "vm", site.more).stderr
     assert "/more" not in dead.virsh("domblklist", "vm")
+
+
+def test_a_socket_is_noted_too(site):
+    dead, heir = site.hosts
+    host, = site.other.hosts
+    site.other.atsfs("export", host.mount / "more", "--socket", site.scratch / "socket")
+    (site.scratch / "socket").chmod(0o666)
+    stop_follower(dead)
+    disk = SOCKET.format(socket=site.scratch / "socket").replace("vda", "vdb")
+    dead.virsh("attach-device", "vm", site.file_with(disk))
+    assert kept_file(dead, heir, "given").exists()
+
+
+def test_such_a_disk_is_plugged_in_while_the_domains_volume_is_full(cast, site):
+    dead, heir = site.hosts
+    stop_follower(dead)
+    for number in range(4):
+        directory = dead.host.mount / f"fillers{number}"
+        directory.mkdir()
+        fill(cast.program(directory))
+    assert os.statvfs(dead.host.mount).f_bavail == 0
+    dead.virsh("attach-device", "vm", site.more)
+    assert kept_file(dead, heir, "given").exists()
+
+
+def test_such_a_disk_waits_for_a_daemon_that_restarts(site):
+    dead, heir = site.hosts
+    stop_follower(dead)
+    dead.host.kill_daemon(RESTART)
+    with ThreadPoolExecutor() as pool:
+        plugged = pool.submit(dead.virsh, "attach-device", "vm", site.more)
+        dead.host.start()
+        plugged.result()
+    assert kept_file(dead, heir, "given").exists()

@@ -2,6 +2,7 @@
 
 import os
 import re
+from xml.etree import ElementTree
 
 import pytest
 from test_libvirt_tickets import make_site
@@ -76,3 +77,28 @@ def test_a_save_whose_own_xml_was_edited_is_restored(make_site, is_managed):
         host.virsh(f"{kind}-define", what, site.file_with(xml))
     host.virsh("start" if is_managed else "restore", what)
     assert "<title>2nd</title>" in host.virsh("dumpxml", "vm")
+
+
+def test_an_xml_of_an_earlier_version_is_not_taken_for_the_saves_own(make_site):
+    site = make_site(hosts=1)
+    host, = site.hosts
+    saved, present = save(site, host)
+    host.virsh("save-image-define", saved, site.file_with(re.sub(' (padding|length)="[^"]*"', "", present.read_text())))
+    assert "XML has been replaced" in host.attempt("restore", saved).stderr
+
+
+def test_a_save_with_many_devices_is_restored_after_an_editor_has_changed_its_prefixes(make_site):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    devices = """<memballoon model='virtio'/><serial type='pty'/><channel type='unix'>
+      <target type='virtio' name='org.qemu.guest_agent.0'/></channel>"""
+    host.virsh("create", site.file_with(site.xml(host).read_text().replace("<memballoon model='none'/>", devices)))
+    site.wait_until_marked(host)
+    host.virsh("setmem", "vm", "9M", "--live")
+    wait_until_measured(host)
+    host.virsh("save", "vm", saved)
+    domain = ElementTree.fromstring(host.virsh("save-image-dumpxml", saved))
+    ElementTree.SubElement(domain, "title").text = "edited"
+    host.virsh("save-image-define", saved, site.file_with(ElementTree.tostring(domain, "unicode")))
+    host.virsh("restore", saved)
+    assert "<title>edited</title>" in host.virsh("dumpxml", "vm")

@@ -334,3 +334,19 @@ def test_the_ticket_of_a_guest_with_no_locks_ends_with_its_next_write(cast, writ
     lab.wait_for_release("disk")
     word = lab.atsfs("handoff", here, "--here", "--ticket", ticket, check=False)
     assert "has changed since" in word.stderr if writes_on else word.returncode == 0
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_nor_for_one_with_no_locks_whose_save_would_show(cast, restarts):
+    """With auto-read-only, as -drive has, a save opens the disk again to read. A background-snapshot does not."""
+    lab = cast.lab(hosts=1)
+    here, = images(lab)
+    guest = writing(cast.qemu(drive(here, locking="off")))
+    for number in range(2):
+        if restarts:
+            lab.hosts[0].kill_daemon(RESTART).start()
+        guest.qmp("stop")
+        assert "has not given" in lab.atsfs("ticket", here, check=False).stderr
+        save(guest, lab.directory / f"saved{number}")
+        lab.atsfs("ticket", here)
+        assert not guest.qmp("cont") and guest.writes("B", 0)

@@ -6,12 +6,13 @@ import os
 import pytest
 from bare_qemu import blockdev, drive, vhost
 from cast import create, fence, vouch
+from lab_host import RESTART
 from test_quick_migrations import LATE_ACTIVATION
 from test_stale_guests import writing
 from test_tickets import save, settled
 
 from mounted import MiB, opened, run
-from processes import wait_until
+from processes import ROOT, wait_until
 from qemu_io import QemuIo
 
 ARRIVAL_BYTE = 2**63 + 3 + 2**32 - 1
@@ -188,6 +189,34 @@ def test_a_snapshot_is_kept_for_a_guest_whose_host_is_fenced(cast, ending):
         guest.kill()
     wait_until(lambda: delete().returncode == 0, "the deletion", 120)
     lab.san.clear()
+
+
+@pytest.mark.parametrize("ending", ["quits", "closes it"])
+def test_a_snapshot_is_kept_for_a_guest_whose_opening_an_older_daemon_did_not_save(cast, ending):
+    def delete(name="gold"):
+        return lab.atsfs("snapshot", "delete", peer.mount / f"base@{name}", check=False)
+
+    lab = cast.lab(bin_directory=ROOT / "build-hooks/bin")
+    home, peer = lab.hosts
+    home.environment = {"ATSFS_REMOVE_GUARD": "snapshots_opening_has_a_handle"}
+    home.kill_daemon(RESTART).start()
+    (home.mount / "base").write_bytes(b"b" * MiB)
+    for name in ("gold", "idle"):
+        lab.atsfs("snapshot", "create", home.mount / f"base@{name}")
+    (home.mount / "base@idle").read_bytes()
+    guest = cast.qemu([], "-blockdev", f"driver=file,node-name=gold,filename={home.mount}/base@gold,read-only=on")
+    assert guest.status() == "running"
+    home.environment = {}
+    home.kill_daemon(RESTART).start()
+    wait_until(lambda: "keeping a snapshot" in home.log_text(), "the guest to be found", 120)
+    assert "is in use" in delete().stderr and delete("idle").returncode == 0
+    home.kill_daemon(RESTART).start()
+    assert "is in use" in delete().stderr
+    if ending == "quits":
+        guest.quit()
+    else:
+        assert not guest.qmp("blockdev-del", **{"node-name": "gold"})
+    wait_until(lambda: delete().returncode == 0, "the deletion", 120)
 
 
 def test_a_snapshot_is_kept_beneath_a_tools_overlay(cast):

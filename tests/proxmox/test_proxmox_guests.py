@@ -5,9 +5,11 @@ from bare_qemu import blockdev
 from cast import fence
 from guest import PATIENCE_SECONDS
 from mounted import MiB, run
+from processes import wait_until
 from proxmox_site import START_HINTS, Node, Refused, Site, Vm
 from test_loaded_state import LOADSTATE
 from test_managed_guests import plug_in, use
+from test_what_guests_keep import is_refused, write_to
 from tpm_guest import TpmGuest
 
 
@@ -114,6 +116,24 @@ def test_a_hibernated_guest_wakes_on_another_node_but_only_once(cast, hibernate)
     vm.config["vmstate"] = old_memory
     with pytest.raises(Refused, match="has changed since"):
         vm.start(here, *LOADSTATE)
+
+
+@pytest.mark.parametrize("hibernate", [Vm.hibernate, Vm.hibernate_to_other_storage])
+def test_a_hibernated_guest_does_not_wake_on_a_changed_backing_file(cast, hibernate):
+    node = Site(cast, hosts=1).nodes[0]
+    base, vm = node.image(node.allocate(100)), Vm(node, disk=node.allocate(100, format="qcow2"))
+    run("qemu-img", "rebase", "-u", "-b", base, "-F", "raw", node.image(vm.disk))
+    vm.format = "qcow2"
+    assert vm.start(node).writes("A", MiB)
+    hibernate(vm)
+    assert vm.start(node, *LOADSTATE).writes("B", MiB)
+    vm.stop()
+    vm.config.pop("vmstate")
+    assert vm.start(node).writes("C", MiB)
+    vm.hibernate_to_other_storage()
+    wait_until(lambda: not is_refused(write_to, base), "its end", PATIENCE_SECONDS)
+    with pytest.raises(Refused, match="which has changed since"):
+        vm.start(node, *LOADSTATE)
 
 
 def test_a_rollback_does_not_vouch_for_hibernated_memory(cast):

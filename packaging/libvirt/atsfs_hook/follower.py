@@ -198,6 +198,7 @@ class Run:
         except (OSError, ValueError):
             if (answer := can_migrate(image))["volume"]:  # the next daemon may have another socket
                 self.answers[image] = answer
+                write_records(self.process, self.name, self.answers.values())
             raise
         return self.process.among(guests)
 
@@ -262,7 +263,7 @@ class Run:
     def dump(self, domain: Element) -> bytes:
         """The XML that a save would have."""
         xml = output_of(virsh(domain, "dumpxml", "--migratable", "--security-info"))
-        self.length = len(xml.rstrip()) - length_of_mark(xml)
+        self.length = len(xml.rstrip()) - length_of_mark(Mark.of(ElementTree.fromstring(xml)))
         return xml
 
     def keep_definition(self, domain: Element, uses: dict[str, Use], held: set[Place]) -> None:
@@ -279,6 +280,9 @@ class Run:
             xml = with_mark(self.dump(domain), None)
             if ElementTree.fromstring(xml).findtext("uuid") != domain.findtext("uuid"):
                 return  # it has ended, and virsh has taken its id for another's name
+            later = read_status(self.name)
+            if later is None or written_images(later.findall("domain")[0]) != written_images(domain):
+                return  # the daemons may not have been told of this XML's volumes
             self.xml = xml
         stamps = {stamp for image, stamp in self.stamps.items() if image in self.answers}
         stamp = stamps.pop() if len(stamps) == 1 else None

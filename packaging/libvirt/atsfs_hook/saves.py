@@ -9,7 +9,6 @@ first was. A mark's length follows from its tickets, so it fits no other save, b
 
 import contextlib
 import os
-import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,12 +16,11 @@ from typing import NamedTuple
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
-from .domains import MARK_NAMESPACE, Mark
+from .domains import Mark
 
 MAGIC = b"LibvirtQemudSave"
 HEADER = struct.Struct("=16s4xI68x")  # the magic, and the length of the XML, a cookie and room for changes
 ROOM = 64 * 1024
-MARK = re.compile(rb'<([\w.-]+:hosts) [^>]*"' + MARK_NAMESPACE.encode() + rb'".*?</\1>', re.DOTALL)
 
 
 class Save(NamedTuple):
@@ -30,9 +28,9 @@ class Save(NamedTuple):
     is_anothers: bool = False  # that mark was not saved with this memory
 
 
-def length_of_mark(xml: bytes) -> int:
-    found = MARK.search(xml)
-    return len(found[0]) if found else 0
+def length_of_mark(mark: Mark | None) -> int:
+    """Only of its values, since an editor may change its prefix and its quotes."""
+    return sum(map(len, (mark.text(), *mark.attributes().values()))) if mark else 0
 
 
 def files_being_read() -> Iterator[Path]:
@@ -50,13 +48,12 @@ def files_being_read() -> Iterator[Path]:
 
 
 def judge(domain: Element, xml: bytes, spare_bytes: int) -> Save:
-    """An XML that has been edited passes if its mark says how long the rest was."""
+    """An XML that has been edited passes if its mark says how long the rest was. An earlier version's does not."""
     mark = Mark.of(domain)
     if not mark or spare_bytes == ROOM:
         return Save(mark)
     first_length = len(xml.rstrip()) + spare_bytes - ROOM
-    is_padded = domain.find(f"metadata/{{{MARK_NAMESPACE}}}hosts[@padding]") is not None  # or older than this rule
-    return Save(mark, is_padded and mark.length != first_length - length_of_mark(xml))
+    return Save(mark, mark.length != first_length - length_of_mark(mark))
 
 
 def save_in(path: Path, uuid: str | None) -> Save | None:

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/listed_snapshots.h"
+#include "cli/named_bases.h"
 #include "cli/report.h"
 #include "cli/snapshot_calls.h"
 #include "lease/snapshot_ticket.h"
@@ -13,7 +14,7 @@ namespace {
 struct Options {
   std::string image;
   std::optional<int32_t> process;
-  bool last = false, json = false;
+  bool last = false, no_media = false, json = false;
 };
 
 // The holder comes before a guest that has stopped, and that before one that has yet to run.
@@ -52,8 +53,10 @@ Result<int> print_last(const Options& options, Json request) {
   request["command"] = "last_ticket";
   for (int looks_left = 100; looks_left > 0; --looks_left) {
     ASSIGN(const Json answer, call_through_restarts(options.image, request));
-    if (const auto ticket = field<std::string>(answer, "ticket"))
-      return print(options, *ticket, nullptr);
+    if (const auto ticket = field<std::string>(answer, "ticket")) {
+      ASSIGN(const std::string bases, list_bases(options.image, "", Listed::as_of_now));
+      return print(options, *ticket + bases, nullptr);
+    }
     if (!answer.value("is_held", false))
       return fail(Code::not_found, "no guest has left {} in order since its last change",
                   options.image);
@@ -87,7 +90,9 @@ Result<int> run(const Options& options) {
         "it first, without QEMU's background-snapshot. For a migration, add --process",
         process, options.image);
   }
-  return print(options, *ticket + guest.value("bases", ""), process);
+  ASSIGN(const std::string bases, list_bases(options.image, guest.value("bases", ""),
+                                             options.no_media ? Listed::named_only : Listed::all));
+  return print(options, *ticket + bases, process);
 }
 
 Action define(CLI::App& app) {
@@ -101,6 +106,9 @@ Action define(CLI::App& app) {
   app.add_flag("--last", options->last,
                "That of the guest that ended last. Ask at once, since another may follow it")
       ->excludes("--process");
+  app.add_flag(
+      "--no-media", options->no_media,
+      "Of the files that the guest only reads, cover only backing files that headers name");
   app.add_flag("--json", options->json, "Print JSON");
   add_examples(app, {"atsfs ticket /srv/vms/web.raw >/var/saved/web.ticket",
                      "atsfs ticket /srv/vms/web.raw@monday"});

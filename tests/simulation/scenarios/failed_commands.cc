@@ -224,6 +224,49 @@ void stop_hiding(Stage& stage) {
   stage.cluster.run_for(stage.window());
 }
 
+// Every read of h0's is answered NOT READY for a while, from any port and of any sector.
+void end_hiding_in_an_outage(Stage& stage) {
+  stage.cluster.intercept = nullptr;
+  stage.faults.fail_commands({port_failure, {"h0", {}, {Operation::read}}});
+  stage.cluster.run_for(stage.window());
+  stage.faults.heal();
+  stage.cluster.run_for(stage.window());
+}
+
+SCENARIO(a_lease_won_unawares_is_given_back_after_an_outage) {
+  for (Access access : {Access::exclusive, Access::shared}) {
+    Stage stage(small_cluster(seed, 2));
+    stage.close(stage.create(0, "image"));
+    CheckedFile& image = stage.open(0, "image");
+    hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
+    must_fail(stage, image.set_access(access));
+    end_hiding_in_an_outage(stage);
+    stage.must(stage.open(1, "image").write(0, page_bytes));
+    stage.finish();
+  }
+}
+
+SCENARIO(a_name_locked_unawares_is_unlocked_after_an_outage) {
+  Stage stage(small_cluster(seed, 2));
+  hide_next_claim(stage, {stage.cluster.geometry().directory(root_directory.index).value, 1});
+  must_fail(stage, stage.client(0).create(in_root("image")));
+  end_hiding_in_an_outage(stage);
+  stage.create(1, "image");
+  stage.finish();
+}
+
+SCENARIO(a_region_won_unawares_is_given_back_after_an_outage) {
+  Stage stage(small_cluster(seed, 2));
+  const Geometry& geometry = stage.cluster.geometry();
+  stage.referee.note_scarcity();
+  stage.cluster.run_for(stage.window());
+  hide_next_claim(stage, {geometry.region_table.value, geometry.regions});
+  stage.populate(stage.create(0, "image"), 0, geometry.region_blocks + 1);
+  end_hiding_in_an_outage(stage);
+  stage.populate(stage.create(1, "rest"), 0, geometry.data_blocks() - geometry.region_blocks - 1);
+  stage.finish();
+}
+
 SCENARIO(a_lease_won_unawares_is_given_back) {
   for (Access access : {Access::exclusive, Access::shared}) {
     Stage stage(small_cluster(seed, 2));

@@ -1,0 +1,20 @@
+// The backing files that an image's qcow2 headers name on its own volume. They stand in for what a
+// daemon knows of a guest's files once that guest has ended, and show what a name leads to now.
+#pragma once
+
+#include "base/result.h"
+
+namespace atsfs::cli {
+
+enum class Listed {
+  all,         // what the daemon has listed, and the snapshots that the headers name
+  named_only,  // likewise, but no medium
+  as_of_now,   // whatever the headers name, as it stands now
+};
+
+// The end of a ticket's text (guest/saved_bases.h). `known` is the daemon's.
+Result<std::string> list_bases(const std::string& image, const std::string& known, Listed which);
+// Code::superseded if the ticket lists bases, and a header names another.
+Status check_named_bases(const std::string& image, const std::string& ticket);
+
+}  // namespace atsfs::cli
