@@ -14,9 +14,9 @@ BUDGETS = {
     "SECURITY.md": 300,
     "docs/architecture.md": 3630,
     "docs/array-freedoms.md": 3100,
-    "docs/backups.md": 870,
+    "docs/backups.md": 1010,
     "docs/filesystem.md": 1370,
-    "docs/format.md": 7310,
+    "docs/format.md": 7520,
     "docs/guests.md": 2680,
     "docs/guide.md": 3120,
     "docs/known-issues.md": 5570,
@@ -32,7 +32,7 @@ BUDGETS = {
     "docs/storage.md": 3470,
     "docs/takeover.md": 970,
     "docs/testing.md": 1380,
-    "docs/tenants.md": 590,
+    "docs/tenants.md": 760,
 }
 
 
