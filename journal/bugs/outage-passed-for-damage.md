@@ -20,4 +20,4 @@ Otherwise the read is repeated once, since an outage may just have ended. The me
 A review found five places that tried again only after `Code::io`, and so gave up in an outage. A name or a region that this host had claimed unawares stayed its own until it unmounted, and peers got "other hosts keep this name busy".
 A reader did not load its file again, a replaced file was not freed, and QEMU's unlock failed. Each now takes `not_ready` as it took `io`. A takeover's reads needed no change: they fail, and it is tried again.
 
-**Test.** The three scenarios that end in `_after_an_outage`. The last three places were found by reading, and have no test.
+**Test.** The four scenarios that end in `_an_outage`. The last three places were found by reading, and have no test.

@@ -267,6 +267,30 @@ SCENARIO(a_region_won_unawares_is_given_back_after_an_outage) {
   stage.finish();
 }
 
+// It begins at each of the takeover's first reads in turn.
+SCENARIO(a_takeover_outlasts_an_outage) {
+  for (uint64_t spared = 0; spared < 24; ++spared) {
+    Stage stage(small_cluster(seed, 2));
+    stage.populate(stage.create(1, "image"), 10'000, 2);
+    const uint64_t slot =
+        stage.cluster.geometry().slot(stage.life(1).volume().incarnation().slot).value;
+    stage.faults.crash(stage.life(1));
+    stage.referee.note_failing_commands();
+    std::optional<uint64_t> reads;  // since the takeover began
+    stage.cluster.intercept = [&](Life&, const san::CommandView& command) {
+      if (!reads && command.operation == Operation::compare_and_write &&
+          command.ranges.front().first == slot)
+        reads = 0;
+      const bool fails = reads && command.operation == Operation::read && ++*reads > spared;
+      return fails ? san::Treatment{port_failure} : san::Treatment{};
+    };
+    stage.wait_until([&] { return reads > spared; }, "the outage");
+    stop_hiding(stage);
+    stage.wait_for_recovery(stage.life(1));
+    stage.finish();
+  }
+}
+
 SCENARIO(a_lease_won_unawares_is_given_back) {
   for (Access access : {Access::exclusive, Access::shared}) {
     Stage stage(small_cluster(seed, 2));
