@@ -233,40 +233,6 @@ void end_hiding_in_an_outage(Stage& stage) {
   stage.cluster.run_for(stage.window());
 }
 
-SCENARIO(a_lease_won_unawares_is_given_back_after_an_outage) {
-  for (Access access : {Access::exclusive, Access::shared}) {
-    Stage stage(small_cluster(seed, 2));
-    stage.close(stage.create(0, "image"));
-    CheckedFile& image = stage.open(0, "image");
-    hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
-    must_fail(stage, image.set_access(access));
-    end_hiding_in_an_outage(stage);
-    stage.must(stage.open(1, "image").write(0, page_bytes));
-    stage.finish();
-  }
-}
-
-SCENARIO(a_name_locked_unawares_is_unlocked_after_an_outage) {
-  Stage stage(small_cluster(seed, 2));
-  hide_next_claim(stage, {stage.cluster.geometry().directory(root_directory.index).value, 1});
-  must_fail(stage, stage.client(0).create(in_root("image")));
-  end_hiding_in_an_outage(stage);
-  stage.create(1, "image");
-  stage.finish();
-}
-
-SCENARIO(a_region_won_unawares_is_given_back_after_an_outage) {
-  Stage stage(small_cluster(seed, 2));
-  const Geometry& geometry = stage.cluster.geometry();
-  stage.referee.note_scarcity();
-  stage.cluster.run_for(stage.window());
-  hide_next_claim(stage, {geometry.region_table.value, geometry.regions});
-  stage.populate(stage.create(0, "image"), 0, geometry.region_blocks + 1);
-  end_hiding_in_an_outage(stage);
-  stage.populate(stage.create(1, "rest"), 0, geometry.data_blocks() - geometry.region_blocks - 1);
-  stage.finish();
-}
-
 // It begins at each of the takeover's first reads in turn.
 SCENARIO(a_takeover_outlasts_an_outage) {
   for (uint64_t spared = 0; spared < 24; ++spared) {
@@ -291,17 +257,23 @@ SCENARIO(a_takeover_outlasts_an_outage) {
   }
 }
 
-SCENARIO(a_lease_won_unawares_is_given_back) {
+void win_a_lease_unawares(uint64_t seed, void (&stop)(Stage&)) {
   for (Access access : {Access::exclusive, Access::shared}) {
     Stage stage(small_cluster(seed, 2));
     stage.close(stage.create(0, "image"));
     CheckedFile& image = stage.open(0, "image");
     hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
     must_fail(stage, image.set_access(access));
-    stop_hiding(stage);
+    stop(stage);
     stage.must(stage.open(1, "image").write(0, page_bytes));
     stage.finish();
   }
+}
+
+SCENARIO(a_lease_won_unawares_is_given_back) { win_a_lease_unawares(seed, stop_hiding); }
+
+SCENARIO(a_lease_won_unawares_is_given_back_after_an_outage) {
+  win_a_lease_unawares(seed, end_hiding_in_an_outage);
 }
 
 // The claim wins, but a peer has changed the record by the time that it is read back.
@@ -420,25 +392,37 @@ SCENARIO(a_file_made_or_unlinked_unawares_is_freed) {
   }
 }
 
-SCENARIO(a_name_locked_unawares_is_unlocked) {
+void lock_a_name_unawares(uint64_t seed, void (&stop)(Stage&)) {
   Stage stage(small_cluster(seed, 2));
   hide_next_claim(stage, {stage.cluster.geometry().directory(root_directory.index).value, 1});
   must_fail(stage, stage.client(0).create(in_root("image")));
-  stop_hiding(stage);
+  stop(stage);
   stage.create(1, "image");
   stage.finish();
 }
 
-SCENARIO(a_region_won_unawares_is_given_back) {
+SCENARIO(a_name_locked_unawares_is_unlocked) { lock_a_name_unawares(seed, stop_hiding); }
+
+SCENARIO(a_name_locked_unawares_is_unlocked_after_an_outage) {
+  lock_a_name_unawares(seed, end_hiding_in_an_outage);
+}
+
+void win_a_region_unawares(uint64_t seed, void (&stop)(Stage&)) {
   Stage stage(small_cluster(seed, 2));
   const Geometry& geometry = stage.cluster.geometry();
   stage.referee.note_scarcity();
   stage.cluster.run_for(stage.window());
   hide_next_claim(stage, {geometry.region_table.value, geometry.regions});
   stage.populate(stage.create(0, "image"), 0, geometry.region_blocks + 1);
-  stop_hiding(stage);
+  stop(stage);
   stage.populate(stage.create(1, "rest"), 0, geometry.data_blocks() - geometry.region_blocks - 1);
   stage.finish();
+}
+
+SCENARIO(a_region_won_unawares_is_given_back) { win_a_region_unawares(seed, stop_hiding); }
+
+SCENARIO(a_region_won_unawares_is_given_back_after_an_outage) {
+  win_a_region_unawares(seed, end_hiding_in_an_outage);
 }
 
 // The journal must keep what the region's record lacks, so this host's growth has to stop. It loses
