@@ -8,7 +8,7 @@
 
 A review found four more ways, which are closed:
 
-- **A write between the word and the start.** The word's record keeps the list, and the daemon judges it again before the guest's first hold.
+- **A write between the word and the start.** The daemon keeps the word's list, and judges it again before the guest's first hold.
 - **A base that is renamed away for another.** By then the guest must have opened each listed file. One that loads its state locks while it still opens files, so `handoff` also refuses a header that names an unlisted file.
 - **A snapshot that is made again under its name.** The ticket lists the snapshots that the headers name.
 - **`--process` and `--last`.** The first now prints the list. For the second the guest has ended, so the list is what the headers name at that moment.

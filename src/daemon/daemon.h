@@ -71,7 +71,6 @@ class Daemon final : public Host {
   bool is_exported_to(Process process) override;
   bool awaits_its_writer(FileId file) override;
   bool has_writer_on_a_socket(FileId file) override;
-  bool is_yet_to_give_up(Process guest, FileId file);  // see Service
   std::filesystem::path control_socket() const override;
   void add_command(std::string name, ControlCommand command) override {
     control_.add_command(std::move(name), std::move(command));

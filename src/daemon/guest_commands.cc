@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/hooks.h"
 #include "daemon/daemon.h"
+#include "guest/guest_notes.h"
 #include "guest/saved_bases.h"
 #include "image/image.h"
 #include "image/tickets.h"
@@ -97,12 +99,12 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
       process && voucher.host == daemon->host_name() && guests.size() == 2;
   CO_ASSIGN(const Credential credential,
             co_await redeem(daemon->volume(), file, voucher, names_its_own_target));
+  CO_TRY(note_bases(*daemon, file, credential.ticket, bases));
   if (process) {
     CO_ASSIGN(const std::vector<Handle*> handles, handles_of(daemon, file, *process));
-    daemon->vouchers().set_bases(file, handles.front()->token().process, credential, bases);
     for (Handle* handle : handles) tickets::show(*handle, credential);
   } else {
-    CO_TRY(daemon->vouchers().leave(file, credential, bases));
+    CO_TRY(daemon->vouchers().leave(file, credential));
   }
   co_return Json::object();
 }
@@ -131,6 +133,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   }
   std::map<Process, Json> by_process, written_in;
   std::set<Process> stopped, unsaved;
+  std::map<Process, bool> writes_without_locks;  // by its latest handle
   const bool is_for_a_save = field<bool>(request, "for_a_save").value_or(false);
   for (Handle* handle : daemon->guests_handles(file)) {
     const Token& token = handle->token();
@@ -144,6 +147,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     // On a file, a save ends that lock.
     if (runs_a_guest(token.program) && token.access == Access::exclusive)
       unsaved.insert(token.process);
+    writes_without_locks[token.process] = token.is_open_for_writing && !token.has_run;
     const bool is_a_qemu = runs_a_guest(token.program) && token.program != Program::tpm;
     if (is_for_a_save && is_a_qemu && !token.has_run) tickets::give_to_a_save(*handle);
     if (has_a_lease && !is_stopped)
@@ -160,7 +164,11 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   for (auto& [process, guest] : by_process) {
     guest["is_stopped"] = stopped.contains(process);
     if (request.contains("for_a_save")) guest["bases"] = bases_of(*daemon, process, file);
-    guest["is_unsaved"] = unsaved.contains(process) || daemon->is_yet_to_give_up(process, file);
+    // With auto-read-only and no locks, a save opens the file again only to read.
+    if (is_for_a_save && writes_without_locks[process] && is_reopener(*daemon, process, file) &&
+        guard("save_shows_by_a_reopening"))
+      unsaved.insert(process);
+    guest["is_unsaved"] = unsaved.contains(process);
     guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
     guests.push_back(std::move(guest));
   }

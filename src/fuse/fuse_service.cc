@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <asio/posix/stream_descriptor.hpp>
@@ -11,7 +10,7 @@
 
 #include "base/completion.h"
 #include "base/hooks.h"
-#include "fuse/guest_tickets.h"
+#include "fuse/adopted_openings.h"
 #include "fuse/held_up.h"
 #include "fuse/leaseless_locks.h"
 #include "fuse/reader_rotation.h"
@@ -116,9 +115,6 @@ class FuseService final : public Service {
   }
   void list_guests_handles(FileId file, std::vector<Handle*>& handles) override {
     filesystem_->files.list_guests_handles(file, handles);
-  }
-  bool is_yet_to_give_up(Process guest, FileId file) override {
-    return fuse::is_yet_to_give_up(filesystem_->files, guest, file);
   }
   void list_stopped_disks(std::vector<StoppedDisk>& disks) override {
     filesystem_->files.list_stopped_disks(
@@ -229,13 +225,10 @@ class FuseService final : public Service {
   }
 
   Task<> adopt_openings() {
-    std::vector<SnapshotId> known;
-    for (const auto& [id, node] : mount_.records().all<SnapshotNodes::Saved>(Shelf::snapshots))
-      known.push_back(node.snapshot);
-    const std::string& number = mount_.device_number();
-    const dev_t device = makedev(std::stoi(number), std::stoi(number.substr(number.find(':') + 1)));
+    AdoptedOpenings adopted(host_.loop(), mount_.records(), filesystem_->snapshot_holds,
+                            mount_.device_number());
     for (bool is_due = true; is_due && !connection_->stopping;) {
-      is_due = co_await filesystem_->snapshot_holds.adopt_openings(device, known);
+      is_due = co_await adopted.tend();
       if (is_due && !connection_->stopping) co_await stop_requested_.wait_for(gap_between_tendings);
     }
   }

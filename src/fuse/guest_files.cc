@@ -4,18 +4,10 @@
 
 #include <sstream>
 
+#include "guest/guest_notes.h"
 #include "machine/process.h"
 
 namespace atsfs::fuse {
-namespace {
-
-constexpr std::string_view reopens = "reopens";
-
-std::string name_of(Process guest, FileId file) {
-  return fmt::format("{}-{}-{}", guest.id, guest.birth, file.inode_number());
-}
-
-}  // namespace
 
 GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
   for (const std::string& record : records_.names()) {
@@ -24,9 +16,7 @@ GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
     uint64_t inode = 0;
     char dash = 0;
     if (name >> guest.id >> dash >> guest.birth >> dash >> inode) {
-      const FileId file = FileId::from_inode_number(inode);
-      files_[guest].insert(file);
-      if (records_.load(record).starts_with(reopens)) reopeners_.emplace(guest, file);
+      files_[guest].insert(FileId::from_inode_number(inode));
     }
   }
   forget_ended_guests(files_.size());
@@ -59,7 +49,10 @@ Status GuestFiles::add(Process guest, FileId file, uint32_t user, OpeningId open
   files.insert(file);
   origins_[{guest, file}] = {user, opening};
   ++entries_by_user_[user];
-  save(guest, file, "");
+  if (const Status saved = records_.save(name_of_entry(guest, file), ""); !saved) {
+    spdlog::error("the next daemon will not know process {} for a guest: {}", guest.id,
+                  saved.error().message);
+  }
   return ok();
 }
 
@@ -68,20 +61,8 @@ std::optional<OpeningId> GuestFiles::opening_of(Process guest, FileId file) cons
   return found == origins_.end() ? std::nullopt : std::optional(found->second.opening);
 }
 
-void GuestFiles::note_reopener(Process guest, FileId file) {
-  if (has(guest, file) && reopeners_.emplace(guest, file).second) save(guest, file, reopens);
-}
-
-void GuestFiles::save(Process guest, FileId file, std::string_view text) {
-  if (const Status saved = records_.save(name_of(guest, file), text); !saved) {
-    spdlog::error("the next daemon will not know process {} for a guest: {}", guest.id,
-                  saved.error().message);
-  }
-}
-
 void GuestFiles::erase(Process guest, FileId file) {
-  reopeners_.erase({guest, file});
-  records_.erase(name_of(guest, file));
+  records_.erase(name_of_entry(guest, file));
   const auto origin = origins_.extract({guest, file});
   if (origin && --entries_by_user_.at(origin.mapped().user) == 0)
     entries_by_user_.erase(origin.mapped().user);

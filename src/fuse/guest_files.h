@@ -29,9 +29,6 @@ class GuestFiles {
   Status add(Process guest, FileId file, uint32_t user, OpeningId opening);
   // The latest that add() was given, which may have passed to another process or been closed.
   std::optional<OpeningId> opening_of(Process guest, FileId file) const;
-  // That guest has the file open to write only while it may write it: QEMU's auto-read-only.
-  void note_reopener(Process guest, FileId file);
-  bool is_reopener(Process guest, FileId file) const { return reopeners_.contains({guest, file}); }
   void remove(Process guest, FileId file);
   const std::map<Process, std::set<FileId>>& of_living_guests();
   // Looks at the next few in turn. Call it often: see is_alive().
@@ -43,13 +40,11 @@ class GuestFiles {
     OpeningId opening;
   };
 
-  void save(Process guest, FileId file, std::string_view text);
   void erase(Process guest, FileId file);
 
   const RecordFiles records_;
   std::map<Process, std::set<FileId>> files_;
   std::map<std::pair<Process, FileId>, Origin> origins_;  // of the entries that this daemon made
-  std::set<std::pair<Process, FileId>> reopeners_;
   std::map<uint32_t, size_t> entries_by_user_;
   Process last_looked_at_;
 };

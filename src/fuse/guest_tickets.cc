@@ -8,6 +8,7 @@
 
 #include "base/hooks.h"
 #include "fuse/backing_files.h"
+#include "guest/guest_notes.h"
 #include "guest/plugged_disks.h"
 #include "guest/saved_bases.h"
 #include "image/early_reads.h"
@@ -293,19 +294,14 @@ Task<Credential> first_credential(Request request, Opening& opening, Process gue
 
 Task<Status> check_saved_bases(Filesystem& filesystem, Opening& opening) {
   const Process guest = opening.handle->token().process;
-  const std::string bases = filesystem.host.vouchers().bases_for(opening.handle->id(), guest);
-  if (bases.empty() || state_of(opening).has_held || !guard("bases_are_checked_at_the_start"))
-    co_return ok();
+  const Credential shown = state_of(opening).credential;
+  if (state_of(opening).has_held || !shown.names_a_hold()) co_return ok();
+  const std::string bases = bases_for(filesystem.host, opening.handle->id(), shown.ticket);
+  if (bases.empty() || !guard("bases_are_checked_at_the_start")) co_return ok();
   const Startup startup = co_await filesystem.programs.startup_of(guest.id, opening.marks.user);
   std::optional<std::set<FileId>> opened;
   if (startup == Startup::over) opened = filesystem.files.files_of(guest);
   co_return co_await check_bases(filesystem.host.volume(), bases, opened);
-}
-
-bool is_yet_to_give_up(OpenFiles& files, Process guest, FileId file) {
-  const Opening* const latest = files.find_latest(guest, file);
-  return latest && latest->handle->token().is_open_for_writing && !takes_locks(*latest) &&
-         files.is_reopener(guest, file) && guard("save_shows_by_a_reopening");
 }
 
 void excuse_backing_file(Host& host, Opening& opening) {
@@ -325,8 +321,8 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
     CO_TRY(check_may_get_another_file(request.filesystem.files, opening));
   if (handle.token().is_open_for_writing && !state_of(opening).has_held)
     CO_TRY(co_await announce_disk(request.filesystem.host, handle.token().process));
-  if (is_opened_again_to_write(opening))
-    request.filesystem.files.note_reopener(handle.token().process, handle.id());
+  if (is_opened_again_to_write(opening) && request.filesystem.files.is_guests(opening))
+    note_reopener(request.filesystem.host, handle.token().process, handle.id());
   if (opening.program() == Program::tpm) CO_TRY(co_await refuse_a_second_tpm(request, opening));
   if (opening.program() == Program::guest && opening.marks.is_yet_to_seek)
     CO_TRY(co_await check_named_bases(request.filesystem, handle.token().process));

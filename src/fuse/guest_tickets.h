@@ -24,8 +24,6 @@ Task<Credential> first_credential(Request request, Opening& opening, Process gue
 // Before an arriving guest's first hold. Its ticket's bases were judged at the word, but nothing
 // has kept writers off them since, and their names may lead elsewhere.
 Task<Status> check_saved_bases(Filesystem& filesystem, Opening& opening);
-// A guest with no locks that has once opened the file again to write it does the reverse at a save.
-bool is_yet_to_give_up(OpenFiles& files, Process guest, FileId file);
 // Before its locks change, for a guest that is about to write. If it has arrived, a file that it
 // has kept from every writer so far needs no ticket.
 void excuse_backing_file(Host& host, Opening& opening);

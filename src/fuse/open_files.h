@@ -160,10 +160,6 @@ class OpenFiles {
   }
   bool is_known_to(Process guest, FileId file) const { return guest_files_.has(guest, file); }
   std::set<FileId> files_of(Process guest) const { return guest_files_.files_of(guest); }
-  void note_reopener(Process guest, FileId file) { guest_files_.note_reopener(guest, file); }
-  bool is_reopener(Process guest, FileId file) const {
-    return guest_files_.is_reopener(guest, file);
-  }
   void forget_ended_guests() { guest_files_.forget_ended_guests(); }
   // By its process, or by its lock on byte 101. Then it waits for no pages.
   bool is_qemus(const Opening& opening) const {

@@ -1,9 +1,5 @@
 #include "fuse/snapshot_holds.h"
 
-#include <spdlog/spdlog.h>
-
-#include <algorithm>
-
 #include "image/snapshot_reader.h"
 #include "volume/snapshots.h"
 
@@ -11,7 +7,6 @@ namespace atsfs::fuse {
 namespace {
 
 constexpr size_t max_holds_per_user = 4096;
-constexpr uint64_t first_adopted = uint64_t(1) << 62;  // any other opening has a request's id
 
 // No process or description has such a small number.
 ByteLock lock_on(SnapshotId snapshot, Incarnation life = {}) {
@@ -136,59 +131,6 @@ Task<> SnapshotHolds::tend() {
     if (!hold.volume) due.push_back(snapshot);
   }
   for (const SnapshotId snapshot : due) (void)co_await enter(snapshot);
-}
-
-// In order, so an adopted one comes last.
-std::vector<uint64_t> SnapshotHolds::openings_of(Process guest, SnapshotId snapshot) const {
-  std::vector<uint64_t> openings;
-  if (!holds_.contains(snapshot)) return openings;
-  for (const auto& [opening, user] : holds_.at(snapshot).users) {
-    if (guests_.contains(opening) && guests_.at(opening) == guest) openings.push_back(opening);
-  }
-  return openings;
-}
-
-// Returns whether it has an adopted opening, or may need one.
-Task<bool> SnapshotHolds::adopt_from(FoundQemu& qemu, dev_t device,
-                                     const std::vector<SnapshotId>& known) {
-  if (!is_alive(qemu.process)) co_return false;
-  std::vector<uint64_t> inodes;
-  for (const SnapshotId snapshot : known) inodes.push_back(snapshot.inode_number());
-  const auto counts = co_await count_descriptors(host_.loop(), qemu, device, inodes);
-  if (!counts) co_return true;
-  bool needs_any = false;
-  for (const SnapshotId snapshot : known) {
-    const std::vector<uint64_t> openings = openings_of(qemu.process, snapshot);
-    const bool has_one = !openings.empty() && openings.back() >= first_adopted;
-    const bool needs_one = counts->at(snapshot.inode_number()) > openings.size() - has_one;
-    needs_any |= needs_one;
-    if (has_one && !needs_one) co_await drop(openings.back());
-    if (has_one || !needs_one || counts_[qemu.user] >= max_holds_per_user) continue;
-    const uint64_t opening =
-        std::max(first_adopted, by_opening_.empty() ? 0 : by_opening_.rbegin()->first + 1);
-    guests_[opening] = qemu.process;
-    (void)co_await add(opening, snapshot, qemu.user);  // else tend() enters it
-    spdlog::info("keeping a snapshot of file {} for process {}, which had it open with no record",
-                 snapshot.file.index, qemu.process.id);
-  }
-  co_return needs_any;
-}
-
-Task<bool> SnapshotHolds::adopt_openings(dev_t device, std::vector<SnapshotId> known) {
-  if (!to_search_ && !known.empty()) to_search_ = co_await find_qemus(host_.loop());
-  std::vector<FoundQemu> left, searched = to_search_.value_or(left);
-  for (FoundQemu& qemu : searched) {
-    const bool must_look_again = co_await adopt_from(qemu, device, known);
-    if (must_look_again) left.push_back(qemu);
-  }
-  to_search_ = left;
-  const std::map<uint64_t, Process> adopted(guests_.lower_bound(first_adopted), guests_.end());
-  for (const auto& [opening, guest] : adopted) {
-    const bool is_known = std::ranges::count(known, by_opening_.at(opening)) > 0;
-    if (!is_known || std::ranges::count(left, guest, &FoundQemu::process) == 0)
-      co_await drop(opening);
-  }
-  co_return !left.empty();
 }
 
 void SnapshotHolds::leave_the_volume() {

@@ -11,7 +11,6 @@
 #include "guest/host.h"
 #include "image/snapshot_id.h"
 #include "locks/file_locks.h"
-#include "machine/open_inodes.h"
 #include "restart/kept_records.h"
 
 namespace atsfs::fuse {
@@ -35,9 +34,6 @@ class SnapshotHolds {
   bool has(uint64_t opening) const { return by_opening_.contains(opening); }
   Task<> drop(uint64_t opening);
   Task<> tend();
-  // A daemon of 3b9bbe59 saved nothing of an opening, so each later one looks for QEMUs that have
-  // one of `known` open on that device with no hold. Returns whether to call it again soon.
-  Task<bool> adopt_openings(dev_t device, std::vector<SnapshotId> known);
   // For a resume, since a hold can have ended while this host was away.
   void note_guest(uint64_t opening, Process guest);
   Task<Status> require_snapshots_of(Process guest);
@@ -55,8 +51,6 @@ class SnapshotHolds {
   Hold& note(uint64_t opening, SnapshotId snapshot, uint32_t user);
   void keep(SnapshotId snapshot, const Hold& hold, uint64_t opening);
   Task<Status> enter(SnapshotId snapshot);
-  std::vector<uint64_t> openings_of(Process guest, SnapshotId snapshot) const;
-  Task<bool> adopt_from(FoundQemu& qemu, dev_t device, const std::vector<SnapshotId>& known);
 
   Host& host_;
   KeptRecords& kept_;
@@ -64,7 +58,6 @@ class SnapshotHolds {
   std::map<uint64_t, SnapshotId> by_opening_;
   std::map<uint64_t, Process> guests_;  // by opening
   std::map<uint32_t, size_t> counts_;   // by user
-  std::optional<std::vector<FoundQemu>> to_search_;
 };
 
 }  // namespace atsfs::fuse

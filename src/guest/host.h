@@ -81,8 +81,6 @@ class Service {
   virtual bool is_exported_to(Process) { return false; }
   virtual bool awaits_its_writer(FileId) { return false; }
   virtual bool has_writer_on_a_socket(FileId) { return false; }
-  // That guest has no locks, and is known not to have been saved since it last ran.
-  virtual bool is_yet_to_give_up(Process, FileId) { return false; }
   // They are valid until the next wait or, once attached, until their resume has ended.
   virtual void list_stopped_disks(std::vector<StoppedDisk>&) {}
   // Those that have been shown a credential. They are valid until the next wait.

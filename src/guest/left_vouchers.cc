@@ -19,13 +19,12 @@ LeftVouchers::LeftVouchers(RecordFiles records) : records_(std::move(records)) {
     bool is_taken = false;
     Process process;
     int64_t seconds = 0;
-    std::string rest, bases;
-    std::getline(text >> inode >> is_taken >> process.id >> process.birth >> seconds, rest) >>
-        bases;
+    std::string rest;
+    std::getline(text >> inode >> is_taken >> process.id >> process.birth >> seconds, rest);
     const Key key{FileId::from_inode_number(inode),
                   is_taken ? std::optional(process) : std::nullopt};
     if (const std::optional<Credential> credential = parse_credential(rest)) {
-      left_[key] = {*credential, bases, std::chrono::seconds(seconds)};
+      left_[key] = {*credential, std::chrono::seconds(seconds)};
     } else {
       records_.erase(name);
     }
@@ -41,34 +40,22 @@ std::string LeftVouchers::name_of(const Key& key) {
 Status LeftVouchers::keep(const Key& key, Left left) {
   const Process process = key.second.value_or(Process{});
   left_[key] = left;
-  return records_.save(name_of(key),
-                       fmt::format("{} {:d} {} {} {} {}\n{}", key.first.inode_number(),
-                                   key.second.has_value(), process.id, process.birth,
-                                   left.time_left / 1s, to_string(left.credential), left.bases));
+  return records_.save(name_of(key), fmt::format("{} {:d} {} {} {} {}", key.first.inode_number(),
+                                                 key.second.has_value(), process.id, process.birth,
+                                                 left.time_left / 1s, to_string(left.credential)));
 }
 
 void LeftVouchers::erase(const Key& key) {
   if (left_.erase(key) > 0) records_.erase(name_of(key));
 }
 
-Status LeftVouchers::leave(FileId file, Credential credential, std::string bases) {
-  const Status kept = keep({file, std::nullopt}, {credential, std::move(bases)});
+Status LeftVouchers::leave(FileId file, Credential credential) {
+  const Status kept = keep({file, std::nullopt}, {credential});
   if (!kept) cancel(file);
   return kept;
 }
 
 void LeftVouchers::cancel(FileId file) { erase({file, std::nullopt}); }
-
-std::string LeftVouchers::bases_for(FileId file, Process process) const {
-  const auto found = left_.find({file, process});
-  return found == left_.end() ? std::string() : found->second.bases;
-}
-
-void LeftVouchers::set_bases(FileId file, Process process, Credential credential,
-                             std::string bases) {
-  if (bases != bases_for(file, process))
-    std::ignore = keep({file, process}, {credential, std::move(bases)});
-}
 
 bool LeftVouchers::has(FileId file) const {
   const auto found = left_.find({file, std::nullopt});

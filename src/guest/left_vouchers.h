@@ -23,12 +23,8 @@ class LeftVouchers {
   explicit LeftVouchers(RecordFiles records);
 
   // `credential` is from tickets::redeem(). It replaces one that no process has taken.
-  Status leave(FileId file, Credential credential, std::string bases = {});
+  Status leave(FileId file, Credential credential);
   void cancel(FileId file);  // likewise
-  // What the ticket of that process's word says of its bases (saved_bases.h), if anything.
-  std::string bases_for(FileId file, Process process) const;
-  // For a word that is given to a process at once.
-  void set_bases(FileId file, Process process, Credential credential, std::string bases);
   // The same process gets it again, as after a probe of the image or a restart of the daemon.
   std::optional<Credential> take(FileId file, Process process);
   std::optional<Credential> take_late(FileId file, Process process);
@@ -41,7 +37,6 @@ class LeftVouchers {
   using Key = std::pair<FileId, std::optional<Process>>;
   struct Left {
     Credential credential;
-    std::string bases;
     Duration time_left = lifetime;
   };
 
