@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/hooks.h"
 #include "daemon/daemon.h"
-#include "daemon/saved_bases.h"
+#include "guest/guest_notes.h"
+#include "guest/saved_bases.h"
 #include "image/image.h"
 #include "image/tickets.h"
 #include "lease/file_records.h"
@@ -89,15 +91,15 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
   CO_ASSIGN(const Voucher voucher, voucher_in(request));
   const Result<int32_t> process = field<int32_t>(request, "process");
   if (process) CO_TRY(handles_of(daemon, file, *process));  // before the lease names this host
-  const std::string text = field<std::string>(request, "ticket").value_or("");
-  if (text.contains('+'))
-    CO_TRY(co_await check_bases(daemon->volume(), text.substr(text.find('+'))));
+  const std::string bases = bases_in(field<std::string>(request, "ticket").value_or(""));
+  CO_TRY(co_await check_bases(daemon->volume(), bases, std::nullopt));
   std::set<Process> guests;
   for (const Handle* handle : daemon->guests_handles(file)) guests.insert(handle->token().process);
   const bool names_its_own_target =
       process && voucher.host == daemon->host_name() && guests.size() == 2;
   CO_ASSIGN(const Credential credential,
             co_await redeem(daemon->volume(), file, voucher, names_its_own_target));
+  CO_TRY(note_bases(*daemon, file, credential.ticket, bases));
   if (process) {
     CO_ASSIGN(const std::vector<Handle*> handles, handles_of(daemon, file, *process));
     for (Handle* handle : handles) tickets::show(*handle, credential);
@@ -105,6 +107,20 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
     CO_TRY(daemon->vouchers().leave(file, credential));
   }
   co_return Json::object();
+}
+
+std::string bases_of(Daemon& daemon, Process guest, FileId disk) {
+  std::string text;
+  for (const auto& [file, meter] : daemon.activity().meters()) {
+    for (const Handle* handle : daemon.guests_handles(file)) {
+      const Token& token = handle->token();
+      if (file == disk || token.process != guest || token.unseen_from == Tenure{}) continue;
+      if (!token.guest.is_holding)
+        text += to_string(SavedBase{file.inode_number(), token.unseen_from});
+      break;
+    }
+  }
+  return text;
 }
 
 // Unless it is asked for the path, it answers from memory, so it works while the LUN does not.
@@ -117,6 +133,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   }
   std::map<Process, Json> by_process, written_in;
   std::set<Process> stopped, unsaved;
+  std::map<Process, bool> writes_without_locks;  // by its latest handle
   const bool is_for_a_save = field<bool>(request, "for_a_save").value_or(false);
   for (Handle* handle : daemon->guests_handles(file)) {
     const Token& token = handle->token();
@@ -130,6 +147,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     // On a file, a save ends that lock.
     if (runs_a_guest(token.program) && token.access == Access::exclusive)
       unsaved.insert(token.process);
+    writes_without_locks[token.process] = token.is_open_for_writing && !token.has_run;
     const bool is_a_qemu = runs_a_guest(token.program) && token.program != Program::tpm;
     if (is_for_a_save && is_a_qemu && !token.has_run) tickets::give_to_a_save(*handle);
     if (has_a_lease && !is_stopped)
@@ -145,7 +163,11 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   Json guests = Json::array();
   for (auto& [process, guest] : by_process) {
     guest["is_stopped"] = stopped.contains(process);
-    if (is_for_a_save) guest["bases"] = bases_of(*daemon, process, file);
+    if (request.contains("for_a_save")) guest["bases"] = bases_of(*daemon, process, file);
+    // With auto-read-only and no locks, a save opens the file again only to read.
+    if (is_for_a_save && writes_without_locks[process] && is_reopener(*daemon, process, file) &&
+        guard("save_shows_by_a_reopening"))
+      unsaved.insert(process);
     guest["is_unsaved"] = unsaved.contains(process);
     guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
     guests.push_back(std::move(guest));

@@ -10,6 +10,7 @@
 
 #include "base/completion.h"
 #include "base/hooks.h"
+#include "fuse/adopted_openings.h"
 #include "fuse/held_up.h"
 #include "fuse/leaseless_locks.h"
 #include "fuse/reader_rotation.h"
@@ -83,6 +84,7 @@ class FuseService final : public Service {
     // Only now, or the keeper's patience would never run out with daemons that die before this.
     tasks_.spawn(keep_a_keeper());
     requests_.spawn(tend_locks());
+    if (guard("unsaved_openings_are_found")) requests_.spawn(adopt_openings());
     co_return ok();
   }
 
@@ -219,6 +221,15 @@ class FuseService final : public Service {
       co_await stop_requested_.wait_for(gap_between_tendings);
       if (!connection_->stopping) co_await tend_leaseless_locks(filesystem_->files);
       if (!connection_->stopping) co_await filesystem_->snapshot_holds.tend();
+    }
+  }
+
+  Task<> adopt_openings() {
+    AdoptedOpenings adopted(host_.loop(), mount_.records(), filesystem_->snapshot_holds,
+                            mount_.device_number());
+    for (bool is_due = true; is_due && !connection_->stopping;) {
+      is_due = co_await adopted.tend();
+      if (is_due && !connection_->stopping) co_await stop_requested_.wait_for(gap_between_tendings);
     }
   }
 

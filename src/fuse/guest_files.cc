@@ -4,16 +4,10 @@
 
 #include <sstream>
 
+#include "guest/guest_notes.h"
 #include "machine/process.h"
 
 namespace atsfs::fuse {
-namespace {
-
-std::string name_of(Process guest, FileId file) {
-  return fmt::format("{}-{}-{}", guest.id, guest.birth, file.inode_number());
-}
-
-}  // namespace
 
 GuestFiles::GuestFiles(RecordFiles records) : records_(std::move(records)) {
   for (const std::string& record : records_.names()) {
@@ -55,7 +49,7 @@ Status GuestFiles::add(Process guest, FileId file, uint32_t user, OpeningId open
   files.insert(file);
   origins_[{guest, file}] = {user, opening};
   ++entries_by_user_[user];
-  if (const Status saved = records_.save(name_of(guest, file), ""); !saved) {
+  if (const Status saved = records_.save(name_of_entry(guest, file), ""); !saved) {
     spdlog::error("the next daemon will not know process {} for a guest: {}", guest.id,
                   saved.error().message);
   }
@@ -68,7 +62,7 @@ std::optional<OpeningId> GuestFiles::opening_of(Process guest, FileId file) cons
 }
 
 void GuestFiles::erase(Process guest, FileId file) {
-  records_.erase(name_of(guest, file));
+  records_.erase(name_of_entry(guest, file));
   const auto origin = origins_.extract({guest, file});
   if (origin && --entries_by_user_.at(origin.mapped().user) == 0)
     entries_by_user_.erase(origin.mapped().user);

@@ -224,17 +224,56 @@ void stop_hiding(Stage& stage) {
   stage.cluster.run_for(stage.window());
 }
 
-SCENARIO(a_lease_won_unawares_is_given_back) {
+// Every read of h0's is answered NOT READY for a while, from any port and of any sector.
+void end_hiding_in_an_outage(Stage& stage) {
+  stage.cluster.intercept = nullptr;
+  stage.faults.fail_commands({port_failure, {"h0", {}, {Operation::read}}});
+  stage.cluster.run_for(stage.window());
+  stage.faults.heal();
+  stage.cluster.run_for(stage.window());
+}
+
+// It begins at each of the takeover's first reads in turn.
+SCENARIO(a_takeover_outlasts_an_outage) {
+  for (uint64_t spared = 0; spared < 24; ++spared) {
+    Stage stage(small_cluster(seed, 2));
+    stage.populate(stage.create(1, "image"), 10'000, 2);
+    const uint64_t slot =
+        stage.cluster.geometry().slot(stage.life(1).volume().incarnation().slot).value;
+    stage.faults.crash(stage.life(1));
+    stage.referee.note_failing_commands();
+    std::optional<uint64_t> reads;  // since the takeover began
+    stage.cluster.intercept = [&](Life&, const san::CommandView& command) {
+      if (!reads && command.operation == Operation::compare_and_write &&
+          command.ranges.front().first == slot)
+        reads = 0;
+      const bool fails = reads && command.operation == Operation::read && ++*reads > spared;
+      return fails ? san::Treatment{port_failure} : san::Treatment{};
+    };
+    stage.wait_until([&] { return reads > spared; }, "the outage");
+    stop_hiding(stage);
+    stage.wait_for_recovery(stage.life(1));
+    stage.finish();
+  }
+}
+
+void win_a_lease_unawares(uint64_t seed, void (&stop)(Stage&)) {
   for (Access access : {Access::exclusive, Access::shared}) {
     Stage stage(small_cluster(seed, 2));
     stage.close(stage.create(0, "image"));
     CheckedFile& image = stage.open(0, "image");
     hide_next_claim(stage, {stage.cluster.geometry().lease(image.id().index).value, 1});
     must_fail(stage, image.set_access(access));
-    stop_hiding(stage);
+    stop(stage);
     stage.must(stage.open(1, "image").write(0, page_bytes));
     stage.finish();
   }
+}
+
+SCENARIO(a_lease_won_unawares_is_given_back) { win_a_lease_unawares(seed, stop_hiding); }
+
+SCENARIO(a_lease_won_unawares_is_given_back_after_an_outage) {
+  win_a_lease_unawares(seed, end_hiding_in_an_outage);
 }
 
 // The claim wins, but a peer has changed the record by the time that it is read back.
@@ -353,25 +392,37 @@ SCENARIO(a_file_made_or_unlinked_unawares_is_freed) {
   }
 }
 
-SCENARIO(a_name_locked_unawares_is_unlocked) {
+void lock_a_name_unawares(uint64_t seed, void (&stop)(Stage&)) {
   Stage stage(small_cluster(seed, 2));
   hide_next_claim(stage, {stage.cluster.geometry().directory(root_directory.index).value, 1});
   must_fail(stage, stage.client(0).create(in_root("image")));
-  stop_hiding(stage);
+  stop(stage);
   stage.create(1, "image");
   stage.finish();
 }
 
-SCENARIO(a_region_won_unawares_is_given_back) {
+SCENARIO(a_name_locked_unawares_is_unlocked) { lock_a_name_unawares(seed, stop_hiding); }
+
+SCENARIO(a_name_locked_unawares_is_unlocked_after_an_outage) {
+  lock_a_name_unawares(seed, end_hiding_in_an_outage);
+}
+
+void win_a_region_unawares(uint64_t seed, void (&stop)(Stage&)) {
   Stage stage(small_cluster(seed, 2));
   const Geometry& geometry = stage.cluster.geometry();
   stage.referee.note_scarcity();
   stage.cluster.run_for(stage.window());
   hide_next_claim(stage, {geometry.region_table.value, geometry.regions});
   stage.populate(stage.create(0, "image"), 0, geometry.region_blocks + 1);
-  stop_hiding(stage);
+  stop(stage);
   stage.populate(stage.create(1, "rest"), 0, geometry.data_blocks() - geometry.region_blocks - 1);
   stage.finish();
+}
+
+SCENARIO(a_region_won_unawares_is_given_back) { win_a_region_unawares(seed, stop_hiding); }
+
+SCENARIO(a_region_won_unawares_is_given_back_after_an_outage) {
+  win_a_region_unawares(seed, end_hiding_in_an_outage);
 }
 
 // The journal must keep what the region's record lacks, so this host's growth has to stop. It loses
