@@ -1,6 +1,7 @@
 // atsfs-sim: the shipping code, as many hosts in one thread under virtual time. docs/testing.md
 // says how to use it. Results are lines of JSON on standard output; a broken promise is one line on
 // standard error, and ends the process.
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -17,11 +18,16 @@ namespace atsfs::sim {
 namespace {
 
 constexpr uint64_t rerun_one_in = 50;
-// Real seconds. It takes a loop that never waits to get anywhere near.
-constexpr unsigned run_time_limit = 300;
+
+// In processor time, so that a busy machine makes no difference. It takes a loop that never waits
+// to get anywhere near.
+void limit_the_run() {
+  const itimerval limit{.it_interval = {}, .it_value = {.tv_sec = 300, .tv_usec = 0}};
+  setitimer(ITIMER_PROF, &limit, nullptr);
+}
 
 void name_the_run(int signal) {
-  std::string_view what = signal == SIGALRM ? "broken progress (it spins) in " : "crashed in ";
+  std::string_view what = signal == SIGPROF ? "broken progress (it spins) in " : "crashed in ";
   for (std::string_view text : {what, std::string_view(run_label()), std::string_view("\n")}) {
     std::ignore = write(STDERR_FILENO, text.data(), text.size());
   }
@@ -40,7 +46,7 @@ void print(nlohmann::json line) {
 void run_seeds(uint64_t first, uint64_t count, RunOptions options) {
   for (uint64_t seed = first; seed < first + count; ++seed) {
     set_run_label(fmt::format("seed {}", seed));
-    alarm(run_time_limit);
+    limit_the_run();
     RunSummary summary = run_seed(seed, options);
     bool is_rerun = seed % rerun_one_in == 0 && trace_detail() == Detail::none;
     nlohmann::json line{{"seed", seed},
@@ -67,7 +73,7 @@ void run_seeds(uint64_t first, uint64_t count, RunOptions options) {
 void run_scenario(const std::string& name, uint64_t first, uint64_t count) {
   for (uint64_t seed = first; seed < first + count; ++seed) {
     set_run_label(fmt::format("scenario {} seed {}", name, seed));
-    alarm(run_time_limit);
+    limit_the_run();
     scenarios().at(name)(seed);
   }
   print({{"scenario", name}, {"runs", count}});
@@ -116,7 +122,7 @@ int run(int argc, char** argv) {
   crash->add_flag("--thorough", thorough, "Every pair of manners, as well as every pair of steps");
   app.add_subcommand("list", "Name the scenarios and operations")->callback(list);
 
-  for (int signal : {SIGABRT, SIGALRM}) std::signal(signal, name_the_run);
+  for (int signal : {SIGABRT, SIGPROF}) std::signal(signal, name_the_run);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }
