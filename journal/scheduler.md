@@ -71,6 +71,8 @@ These are quiet guests' p99 in ms from the third second, in each of the runs.
 - **At 1 ms the floods miss the target of 4.** The array is 99% used where 70% would do, so a lower target delay has room. But floods of 1 MiB need the present one to reach 70%.
 - **The runs were cut off before the floods of 1 MiB, and before the chores at 5 ms.** One run on an overloaded machine had 9.0 ms beside 1 MiB on sockets, with the array only 62% used.
 - With the first two seconds, the floods' p99 on sockets was 44 ms, as before. On files it was 61 to 283 ms, which is worse than before. The quiet guests had just read everything back, and may have been held for that. The scenario now waits first.
+- **The onset is too slow.** In later single runs on an overloaded machine, with that wait, a flood took about two seconds to be held, where the model needs one. On files it reached into the third, and the p99 from then on was 17 to 77 ms.
+  Each later second had 6.2 to 8.4 ms. We did not trace it. [Earlier and fewer probes](patches/scheduler-earlier-probes.patch) did not cure it, and were left out. With them, floods of 1 MiB on sockets gave 9.8 ms at 75%.
 - Weights of 1 and 3 gave 3.30, 3.24 and 3.22 on sockets.
 - One busy guest made 9,986 requests a second, against 9,932 to 9,985. A quiet host sent 1.011 commands for each request, against 1.14.
 - 240 hosts with `--wait-for-lun` were all up in 11 s, and none was fenced, in one run. Before, the daemon gave up at its first unanswered login, and that option covered only the look at the LUN before it.
@@ -91,3 +93,10 @@ A read of a snapshot takes its buffer before it waits for a step, or steps would
 ## What keeps its own pace
 
 Zeroing does. The pool's is a guest's own need. The reserve's competes for the array's zeroing, where a read sees no queue.
+
+## What is left
+
+- The onset, and the floods' target at 1 ms. A target delay that falls while the array stays full would serve both sizes of request.
+- No trial on separate machines, with delay and loss on their links.
+- Reads of a snapshot by a guest are neither counted nor held. `atsfs cp` of a live image and `atsfs receive` count as guests.
+- Each clone still reads its template from the array. A cache in `Origin` must serve workers too, or busy clones would all go through the core.
