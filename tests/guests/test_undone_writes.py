@@ -17,8 +17,9 @@ def limited_image(lab):
 
 
 def outdates_its_save(lab, guest, image, goes_on):
+    """With --process, since any write ends the other kind of ticket, whether or not the cont was seen."""
     save(guest, lab.directory / "saved")
-    ticket = lab.atsfs("ticket", image).stdout.strip()
+    ticket = lab.atsfs("ticket", image, "--process", guest.process.pid).stdout.strip()
     assert not guest.qmp("cont")
     goes_on()
     guest.quit()
