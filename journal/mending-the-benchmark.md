@@ -24,3 +24,9 @@ Thousands of requests a second from 16 guests on sockets at 200 us, in three alt
 
 Polling lifts the bare LUN by 5% to 50%, and gives ed8c2640 nothing clear against thick. The hypervisor stole 2%, 9% and 13% of the time from thick on the polling array,
 and 4% to 9% on the other. Thick keeps 48 threads busy, so its worse rounds flatter us.
+
+## New targets
+
+The project's new targets replaced the old ones in bench/targets.py. The one for 16 guests' reads went down, from 1.5 of thick's to 1.4. The others that changed became harder:
+overwrites from 1.5 to 1.7, first writes from 1.0 to 1.1, the number on a socket from 1.0 to 0.9, and on clones from 0.5 of an overlay's to 0.42.
+Sockets now read at 1.49, which meets the new target and would just miss the old one.

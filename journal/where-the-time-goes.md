@@ -33,3 +33,38 @@ The kernel counts all these, in `/proc/PID/stat` and `schedstat`. A server inclu
 **What it says.** There is no long tail: the last host ends 2% after the 90%, and only because its threads waited 7% longer for a core. No write waited for space.
 The time is in the server, which takes 394 us of processor time for a write, against thick's 161, and is woken ten times. Each wake-up costs some 25 us of waiting, and as much in the kernel.
 So the cure is less to do: fewer trips between the ring proxy and the worker, and less code on the worker.
+
+## After the flat path
+
+This is 5c9f43a1, with [ring proxies that take requests by themselves](ring-channels.md) and [the flat path](flat-path.md). It ran on another machine of the same kind, and its three rounds shared one volume.
+The hypervisor stole up to 4.7% of the time from the bare LUN, 2.9% from thick and 1.2% from us, which flatters us a little. [Every round](rounds-of-the-flat-path.md) is kept.
+
+| | The array alone | Bare LUN | Thick | qcow2 | 5c9f43a1 |
+|---|---|---|---|---|---|
+| Storm: the typical write, ms | 0.2 | 0.39 (0.40) | 0.62 (0.64) | 0.64 (0.65) | 0.78 (0.78) |
+| The slowest 1%, ms | 0.2 | 0.68 (0.69) | 1.16 (1.17) | 1.16 (3.85) | 1.29 (1.34) |
+| Job: half of the hosts have ended, s | 0.30 | 0.66 (0.68) | 1.06 (1.07) | 1.12 (1.12) | 1.13 (1.15) |
+| 90% have | 0.30 | 0.66 (0.68) | 1.07 (1.08) | 1.12 (1.13) | 1.15 (1.17) |
+| The last has | 0.30 | 0.67 (0.69) | 1.07 (1.08) | 1.13 (1.13) | 1.16 (1.18) |
+| **For one write of the job's first 90%, us:** | | | | | |
+| The guest computes; is in the kernel; waits for a core | | 36; 50; 32 | 22; 32; 64 | 23; 34; 63 | 21; 27; 75 |
+| Its server computes | | | 48 | 58 | 92 |
+| It sends, receives and wakes others, in the kernel | | | 109 | 110 | 138 |
+| It waits for a core | | | 140 | 142 | 101 |
+| Its threads are woken, times | | | 2.5 | 2.5 | 4.6 |
+| The array's service time, which stands for the disk | 200 | 200 | 200 | 200 | 200 |
+| The array's threads run; wait for a core | | 104; 58 | 116; 75 | 122; 78 | 122; 243 |
+| The servers of the last 10% wait for a core | | | 146 | 155 | 103 |
+
+**What it says.** The job takes 3.9 times the limit of 0.30 s, and 1.7 times what the bare LUN needs on this machine. There is still no long tail: the last host ends 1% after the 90%.
+The server's processor time fell from 394 us to 230, and its wake-ups from 9.8 to 4.6. The number fell from about 1.85 times thick's to 1.10 (1.21).
+That wins back what the ring proxies had cost, and no more: ed8c2640 had 1.27 ms, and we have 1.29.
+
+**What stands in the way.**
+
+- **Two more wake-ups than thick,** as a request goes through its proxy and back. In the storm we have 5.0 against 3.0, and 145 us in the kernel against 96. A file export has no such proxy, and its number is 0.96, though against a slower thick.
+- **Our own code.** The server computes for 110 us in the storm, and thick for 54. With the kernel's share that is 105 us more, of the 160 by which our typical write is slower.
+- **Three commands for one.** The array's threads wait 243 us for a core for each of our writes, and 75 for thick's. Those waits overlap, and a real array would not share our cores.
+- **A busy host's first writes** stop at 341,000 a second, where its overwrites reach 945,000 and the bare LUN's first writes 964,000. Three commands each, and the one baton, are the suspects. This run does not tell them apart.
+- **Reads of 1 MiB** take 941 us of processor time against thick's 492, and reach 0.63 of its rate. On a socket the proxy copies the data once more, and only we compute digests. Neither was measured by itself.
+- **Fresh clones got worse:** 1.44 of thick's p99, where ca7398d8 had 1.26. Nobody has traced that.
