@@ -62,7 +62,7 @@ That wins back what the ring proxies had cost, and no more: ed8c2640 had 1.27 ms
 
 **What stands in the way.**
 
-- **Two more wake-ups than thick,** as a request goes through its proxy and back. In the storm we have 5.0 against 3.0, and 145 us in the kernel against 96. A file export has no such proxy, and its number is 0.96, though against a slower thick.
+- **Two more wake-ups than thick,** as a request goes through its proxy and back. In the storm we have 5.0 against 3.0, and 145 us in the kernel against 96. A file export has no such proxy, and its number is 0.96, though against a slower thick, and with quiet files on workers, which a470b641 took back.
 - **Our own code.** The server computes for 110 us in the storm, and thick for 54. With the kernel's share that is 105 us more, of the 160 by which our typical write is slower.
 - **Three commands for one.** The array's threads wait 243 us for a core for each of our writes, and 75 for thick's. Those waits overlap, and a real array would not share our cores.
 - **A busy host's first writes** stop at 341,000 a second, where its overwrites reach 945,000 and the bare LUN's first writes 964,000. Three commands each, and the one baton, are the suspects. This run does not tell them apart.
