@@ -38,6 +38,15 @@ The simulated array answers as it did in every test.
 | `crash_points.cc`, `memory_disk.h`, `front_end.py`, `proxmox_site.py`, `extra_sessions_test.cc` | New parameters, whose defaults give the old behaviour, or a new signature. |
 | `test_upgrade.py`, `saved_layouts.txt`, `records_fuzz.cc`, `format_document_test.cc`, `mending_maps.cc`, `test_benchmark.py` | They list the new features, layouts, page and scenarios, and still compare exactly. |
 
+## Two later changes
+
+Another reader, who had written neither, accepted both.
+
+| What | Verdict |
+|---|---|
+| The simulation's limit of 300 s for a run | It counts processor time, since a starved run was said to spin. A run that blocks is now caught only by pytest's limit, which names no seed. |
+| `outdates_its_save()` in `test_undone_writes.py` | It takes its ticket with `--process`. Any write now ends the other kind, so the test had passed without its guard. The other kind has a test, but none after a write that failed. |
+
 ## The polling array
 
 `--polls` is off by default, and only the benchmark turns it on, for every subject. A polling thread takes a timer as due with no margin, so no command is served sooner than its latency.
