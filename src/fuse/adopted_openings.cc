@@ -33,6 +33,7 @@ AdoptedOpenings::Openings AdoptedOpenings::openings() const {
 Task<bool> AdoptedOpenings::tend(FoundQemu& qemu) {
   if (!is_alive(qemu.process)) co_return false;
   std::vector<uint64_t> inodes;
+  inodes.reserve(inherited_.size());
   for (const SnapshotId snapshot : inherited_) inodes.push_back(snapshot.inode_number());
   const auto counts = co_await count_descriptors(runtime_, qemu, device_, inodes);
   if (!counts) co_return true;

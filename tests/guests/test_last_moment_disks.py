@@ -51,10 +51,13 @@ def test_a_disk_that_is_being_plugged_in_is_not_kept_as_a_part_of_the_old_xml(mo
         return xml()
 
     monkeypatch.setattr(follower, "output_of", libvirt)
+    monkeypatch.setattr(follower, "read_status", lambda _: ElementTree.fromstring(b"<domstatus>%b</domstatus>" % xml()))
     monkeypatch.setattr(follower.Process, "open_files", lambda _: {"/volume/old", "/volume/new"})
     monkeypatch.setattr(follower.definitions, "keep", lambda *arguments: kept.append(arguments[3]))
     run = follower.Run("vm", follower.Process(os.getpid(), 1, True))
     run.answers = {"/volume/old": {"volume": "1", "mountpoint": "/volume", "host": "h0"}}
+    run.keep_definition(ElementTree.fromstring(xml()), {"vdb": follower.Use()}, set())
+    assert disks == ["/volume/old", "/volume/new"] and not kept, "an XML was kept while its disks were changing"
     run.keep_definition(ElementTree.fromstring(xml()), {"vdb": follower.Use()}, set())
     named = {source.get("file") for source in ElementTree.fromstring(kept[0]).iter("source")}
     assert set(follower.Evidence.of(kept[0]).other_files) == named
