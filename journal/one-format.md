@@ -24,7 +24,7 @@ The conversion ends by giving each inode its copy, which the first mount would o
 
 - **A guest's open snapshot (L150).** No daemon outlasts a conversion, and the saved state of 3b9bbe59 is no longer read. What is left is a guest that reloads have carried from 3b9bbe59 through ed8c2640.
   Holding every snapshot that the kernel has looked up would cover it, but would refuse deletions for every user of ed8c2640 until the kernel forgot the name. It was not built.
-  Nor can a reload be refused for such mounts alone, since ed8c2640's saved state does not say which release made the mount. So a daemon now [searches its QEMUs' descriptors](bugs/snapshot-deleted-under-a-fenced-guest.md).
+  Nor can a reload be refused for such mounts alone, since ed8c2640's saved state does not say which release made the mount. So a daemon now [searches descriptors, or holds such snapshots](bugs/snapshot-deleted-under-a-fenced-guest.md) if it cannot.
 - **A killed command's queued writes (L196).** The conversion asks the array whether one key admits a name at every portal, and then needs `--no-old-writes`. What is left is a LUN that is never converted.
 - **Who had which initiator name under c9a541fd.** A joiner used to work that out from slots and events. Now it is refused until it, or the conversion, has the operator's word.
   The conversion writes that word into the superblock, so one is enough for all hosts.

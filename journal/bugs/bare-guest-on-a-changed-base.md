@@ -14,7 +14,10 @@ A review found four more ways, which are closed:
 - **`--process` and `--last`.** The first now prints the list. For the second the guest has ended, so the list is what the headers name at that moment.
   Proxmox gives `--no-media`, since it makes a cloud-init image anew at each start.
 
-**What remains.** A guest that writes nothing on the base's volume, for which no word is given at all. A write before `--last` is asked, and with that or `--no-media` a base that no header names.
+That list missed a write before `--last` was asked. So `--last` now refuses an image whose header names a file that can change, or none that exists.
+A daemon could have remembered the list of its last guest, but `--last` is also asked on other hosts, and a dying QEMU closes its files in any order.
+
+**What remains.** A guest that writes nothing on the base's volume, for which no word is given at all, and with `--last` or `--no-media` a base that no header names. [No host can know](../what-no-host-can-cure.md#a-base-that-no-ticket-covers).
 
 **Not chosen.**
 

@@ -24,7 +24,12 @@ libvirt gives a save's header the XML's length and 64 KiB of room, and `save-ima
 Any other replaced XML of that version is now refused, even a rightful edit, since nothing tells the two apart.
 
 A review found that an editor which renames the mark's prefix, as Python's ElementTree does, got a rightful restore refused. So only the mark's values are counted now.
-It read libvirt's `virQEMUSaveDataWrite` too, which has the 64 KiB. A version with the sparse format was not to be had; if that left other room, every restore would need `--unchecked`.
+It read libvirt's `virQEMUSaveDataWrite` too, which has the 64 KiB.
+
+**Sparse saves.** We then read `qemu_saveimage.c` and `qemu_driver.c` of libvirt's commit 06bdb1b6, which has that format. It is one more value of the header's `format`, and the 64 KiB are the same.
+But libvirt reads the header through one descriptor, and opens another for QEMU. For a sparse save it leaves that at position 0, and the hook looked only at descriptors that had been read.
+So every such restore would have been refused, or been given the tickets of another save of that domain that was open. The hook now looks at all that are open to read.
+`tests/guests/test_save_headers.py` plays that libvirt; none was run. The hook does not read the header's version, and we found no source with a version 3.
 
 **Not chosen.**
 

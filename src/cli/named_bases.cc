@@ -8,7 +8,6 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
-#include "cli/snapshot_calls.h"
 #include "guest/saved_bases.h"
 #include "image/snapshot_id.h"
 #include "layout/qcow2.h"
@@ -39,8 +38,8 @@ Result<std::string> read_name_of_base(const std::filesystem::path& image) {
 }
 
 // A guest can write any header into its raw disk, so nothing is opened beyond this volume, and a
-// file whose name says that it is raw is not read.
-Result<std::vector<NamedBase>> named_bases(std::filesystem::path image) {
+// file whose name says that it is raw is not read. A name that leads nowhere has the inode 0.
+Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool with_absent = false) {
   struct stat top, status;
   if (stat(image.c_str(), &top) != 0) return fail_with_errno(Code::io, "{}", image.string());
   std::vector<NamedBase> bases;
@@ -49,8 +48,9 @@ Result<std::vector<NamedBase>> named_bases(std::filesystem::path image) {
     image = image.parent_path() / name;
     if (name.empty()) return bases;
     if (stat(image.c_str(), &status) != 0) {
-      if (errno != EIO && errno != EAGAIN) return bases;
-      return fail_with_errno(Code::io, "{:?}", image.string());
+      if (errno == EIO || errno == EAGAIN) return fail_with_errno(Code::io, "{:?}", image.string());
+      if (errno == ENOENT && with_absent && !name.contains(':')) bases.push_back({image, 0});
+      return bases;
     }
     if (status.st_dev != top.st_dev || !S_ISREG(status.st_mode) || status.st_ino == top.st_ino ||
         std::ranges::count(bases, status.st_ino, &NamedBase::inode) > 0)
@@ -60,18 +60,10 @@ Result<std::vector<NamedBase>> named_bases(std::filesystem::path image) {
   return bases;
 }
 
-Result<SavedBase> as_of_now(const NamedBase& base) {
-  ASSIGN(const Json answer,
-         call_through_restarts(base.path, {{"command", "last_ticket"}, {"inode", base.inode}}));
-  ASSIGN(const uint32_t written_in, field<uint32_t>(answer, "written_in"));
-  // A writer may have begun since the guest ended.
-  return SavedBase{base.inode, {answer.value("is_held", true) ? 0 : written_in + 1}};
-}
-
 }  // namespace
 
 Result<std::string> list_bases(const std::string& image, const std::string& known, Listed which) {
-  ASSIGN(const std::vector<NamedBase> named, named_bases(image));
+  ASSIGN(const std::vector<NamedBase> named, named_bases(image, which == Listed::only_snapshots));
   ASSIGN(const std::vector<SavedBase> seen, parse_bases(known));
   std::string text;
   for (const SavedBase base : seen) {
@@ -81,9 +73,12 @@ Result<std::string> list_bases(const std::string& image, const std::string& know
   for (const NamedBase& base : named) {
     if (SnapshotId::is_inode_number(base.inode)) {
       text += to_string(SavedBase{base.inode, {}});
-    } else if (which == Listed::as_of_now) {
-      ASSIGN(const SavedBase present, as_of_now(base));
-      text += to_string(present);
+    } else if (which == Listed::only_snapshots) {
+      return fail(Code::invalid,
+                  "{} has the backing file {:?}, and nothing shows how that stood when its last "
+                  "guest ended. Ask without --last, before the QEMU ends. If you know that the "
+                  "file has not changed since, restore with 'atsfs handoff --here --unchecked'",
+                  image, base.path.string());
     }
   }
   return text;

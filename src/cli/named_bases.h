@@ -7,9 +7,9 @@
 namespace atsfs::cli {
 
 enum class Listed {
-  all,         // what the daemon has listed, and the snapshots that the headers name
-  named_only,  // likewise, but no medium
-  as_of_now,   // whatever the headers name, as it stands now
+  all,             // what the daemon has listed, and the snapshots that the headers name
+  named_only,      // likewise, but no medium
+  only_snapshots,  // the guest has ended, so it fails if they name a file that can change
 };
 
 // The end of a ticket's text (guest/saved_bases.h). `known` is the daemon's.

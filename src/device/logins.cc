@@ -139,7 +139,8 @@ Identity identity_of(EventLoop& loop, const OpenOptions& options) {
   const std::string& name = options.initiator_name;
   const bool is_observer = options.role == KeyKind::observer;
   Identity identity{.has_observers_name = (is_observer || options.has_observers_name) &&
-                                          guard("observer_has_own_name")};
+                                          guard("observer_has_own_name"),
+                    .names_its_port = options.admits_ports_names == true};
   if (is_observer) {
     // While a key that an observer left behind holds the reservation, LIO admits no other ISID.
     identity.number = name.empty() ? loop.random() : XXH3_64bits(name.data(), name.size());

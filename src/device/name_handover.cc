@@ -116,10 +116,20 @@ OpenOptions options_to_look(const OpenOptions& host, const NameInUse& use) {
           .portals = host.portals,
           .role = use.is_reserved ? KeyKind::observer : KeyKind::host,
           .initiator_name = host.initiator_name,
+          .admits_ports_names = use.admits_ports_names,
           .chap_secret_file = host.chap_secret_file,
           .is_timed_volume = host.is_timed_volume,
           .read_only = true,
           .device = {.shared_registrations = host.device.shared_registrations}};
+}
+
+// The tests of a key's reach must log in under the name that the observer will register.
+Task<Status> note_observers_name(EventLoop& loop, const OpenOptions& host, NameInUse& use) {
+  if (!use.is_reserved) co_return ok();
+  OpenOptions options = options_to_look(host, use);
+  options.admits_ports_names.reset();
+  CO_ASSIGN(use.admits_ports_names, co_await admits_ports_names(loop, options));
+  co_return ok();
 }
 
 // Only a session with a key can read a reserved LUN, and an observer's admits no host's writes.
@@ -185,8 +195,9 @@ Task<Status> note_renumbered_seats(const NameLock* lock, std::vector<IscsiLogin>
 }
 
 Task<Result<KeyReach>> find_reach_as_an_observer(EventLoop& loop, const OpenOptions& options) {
-  CO_ASSIGN(const NameInUse use, co_await use_of_name(loop, options, Key{}));
+  CO_ASSIGN(NameInUse use, co_await use_of_name(loop, options, Key{}));
   if (!use.is_reserved) co_return KeyReach::any;
+  CO_TRY(co_await note_observers_name(loop, options, use));
   CO_ASSIGN(const std::unique_ptr<Device> device, co_await open_to_look(loop, options, use));
   Result<KeyReach> reach = KeyReach::any;
   const Status registered =
@@ -248,6 +259,7 @@ Task<Status> take_over_name(EventLoop& loop, const OpenOptions& options, NameLoc
   }
 
   for (const uint64_t key : lock.own_keys()) use.own_keys.insert(Key{key});
+  CO_TRY(co_await note_observers_name(loop, options, use));
   use.is_vouched_for = options.has_no_old_writes;
   use.has_kept_its_key = use.hosts_keys.contains(Key{lock.standing_key()});
   use.find_key_reach =

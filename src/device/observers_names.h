@@ -8,6 +8,9 @@
 // | a name at every portal          | The name of a command that writes: NAME:observer:at-PORT   |
 //
 // So whoever registers where a dead command's writes could pass has just ended its session.
+//
+// 3b9bbe59's commands wrote as NAME:observer at any port. So every observer takes its port's name
+// if the array admits that, and then gives NAME:observer no key.
 #pragma once
 
 #include "device/logins.h"

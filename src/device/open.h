@@ -39,7 +39,8 @@ struct NameInUse {
   std::set<Key> hosts_keys;  // all of them
   // Those that were registered under it, if the array tells.
   std::optional<std::set<Key>> under_name;
-  std::set<Key> own_keys;  // see NameLock
+  std::set<Key> own_keys;           // see NameLock
+  bool admits_ports_names = false;  // see observers_names.h
 
   bool has_kept_its_key = false;  // this machine, through a reboot
   bool is_vouched_for = false;
@@ -66,9 +67,10 @@ struct OpenOptions {
   // that nor the observer's, the session takes the plain one. Whoever opens a Device under it holds
   // its lock: see iscsi/name_lock.h.
   std::string initiator_name;
-  bool has_observers_name = false;  // whatever its role
-  std::string mountpoint;           // a daemon's, at which commands can ask it
-  bool is_daemon_down = false;      // and the next must not have to wait for its name
+  bool has_observers_name = false;         // whatever its role
+  std::optional<bool> admits_ports_names;  // if admits_ports_names() has been asked already
+  std::string mountpoint;                  // a daemon's, at which commands can ask it
+  bool is_daemon_down = false;             // and the next must not have to wait for its name
   // For a command that only reads, while others on this machine have the names that it could use.
   std::function<Result<std::unique_ptr<Device>>(const std::string& mountpoint)> ask_daemon;
   // A daemon's. It reads the volume through an observer's Device, which has no key yet.
@@ -127,7 +129,10 @@ Task<Result<std::string>> ask_identity(EventLoop& loop, OpenOptions options);
 // lock, so they must not register on a LUN that has a volume's keys.
 Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const OpenOptions& options,
                                                       bool names_their_ports = false);
-// Whether they must, if the tool is to write: see observers_names.h. A LUN with keys is not tested.
+// Whether an observer can log in under a name that has its port in it, and has cause to.
+Task<Result<bool>> admits_ports_names(EventLoop& loop, const OpenOptions& options);
+// Whether those paths must, if the tool is to write: see observers_names.h. A LUN with keys is not
+// tested.
 Task<bool> must_name_their_ports(EventLoop& loop, OpenOptions options);
 
 }  // namespace atsfs

@@ -225,8 +225,8 @@ class FuseService final : public Service {
   }
 
   Task<> adopt_openings() {
-    AdoptedOpenings adopted(host_.loop(), mount_.records(), filesystem_->snapshot_holds,
-                            mount_.device_number());
+    AdoptedOpenings adopted(host_.loop(), mount_.records(), filesystem_->snapshot_nodes,
+                            filesystem_->snapshot_holds, mount_.device_number());
     for (bool is_due = true; is_due && !connection_->stopping;) {
       is_due = co_await adopted.tend();
       if (is_due && !connection_->stopping) co_await stop_requested_.wait_for(gap_between_tendings);

@@ -22,6 +22,8 @@ namespace {
 // Those of nodes.h have the first bit too, and the second only in theory.
 constexpr uint64_t snapshot_node = uint64_t(1) << 63 | uint64_t(1) << 52;
 constexpr uint64_t next_attempt = uint64_t(1) << 48;
+// The daemon that made this node saved its guests' openings, and so has each since.
+constexpr uint64_t with_saved_openings = uint64_t(1) << 51;
 
 fuse_attr to_kernel(const Attributes& attributes, SnapshotId snapshot) {
   fuse_attr result = fuse::to_kernel(attributes);
@@ -236,8 +238,17 @@ SnapshotNodes::SnapshotNodes(KeptRecords& kept) : kept_(kept) {
   }
 }
 
+std::map<uint64_t, SnapshotId> SnapshotNodes::of_older_daemons() const {
+  std::map<uint64_t, SnapshotId> older;
+  for (const auto& [id, node] : nodes_) {
+    if (!(id & with_saved_openings)) older[id] = node.saved.snapshot;
+  }
+  return older;
+}
+
 uint64_t SnapshotNodes::look_up(uint64_t request, SnapshotId snapshot) {
   uint64_t unused = snapshot_node | request;
+  if (guard("snapshots_opening_has_a_handle")) unused |= with_saved_openings;
   while (has(unused)) unused += next_attempt;  // an earlier daemon may have served this request
   const uint64_t id = by_snapshot_.try_emplace(snapshot, unused).first->second;
   Saved& saved = nodes_[id].saved;

@@ -30,6 +30,8 @@ class SnapshotNodes {
 
   bool has(uint64_t id) const { return nodes_.contains(id); }
   SnapshotId snapshot_of(uint64_t id) const { return nodes_.at(id).saved.snapshot; }
+  // By id. These may have openings of which nothing was saved.
+  std::map<uint64_t, SnapshotId> of_older_daemons() const;
   // The snapshot's node, or a new one that is named after `request`.
   uint64_t look_up(uint64_t request, SnapshotId snapshot);
   void forget(uint64_t id, uint64_t lookups);

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -43,14 +44,24 @@ struct Look {
 
 }  // namespace
 
-Task<std::vector<FoundQemu>> find_qemus(Runtime& runtime) {
-  std::vector<FoundQemu> found;
+bool sees_every_process() {
+  constexpr ino_t first_of_processes = 0xEFFFFFFC, first_of_users = 0xEFFFFFFD;
+  const auto is_in = [](const char* link, ino_t number) {
+    struct stat status;
+    return stat(link, &status) == 0 && status.st_ino == number;
+  };
+  return geteuid() == 0 && is_in("/proc/self/ns/pid", first_of_processes) &&
+         is_in("/proc/self/ns/user", first_of_users);
+}
+
+Task<std::vector<FoundProcess>> find_processes(Runtime& runtime) {
+  std::vector<FoundProcess> found;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error), end; !error && entry != end;
        entry.increment(error)) {
     const pid_t id = std::atoi(entry->path().filename().c_str());
     struct stat status;
-    if (id <= 0 || !is_qemu({.id = id}) || stat(entry->path().c_str(), &status) != 0) continue;
+    if (id <= 0 || stat(entry->path().c_str(), &status) != 0) continue;
     std::future<Process> answer = ask_about(id);
     auto is_owed = [&] { return answer.wait_for(0s) != std::future_status::ready; };
     for (const Instant deadline = runtime.now() + patience; is_owed() && runtime.now() < deadline;)
@@ -61,12 +72,12 @@ Task<std::vector<FoundQemu>> find_qemus(Runtime& runtime) {
   co_return found;
 }
 
-Task<std::optional<DescriptorCounts>> count_descriptors(Runtime& runtime, FoundQemu& qemu,
+Task<std::optional<DescriptorCounts>> count_descriptors(Runtime& runtime, FoundProcess& found,
                                                         dev_t device,
                                                         std::vector<uint64_t> inodes) {
-  if (!qemu.last_look.expired()) co_return std::nullopt;
-  const auto look = std::make_shared<Look>(fmt::format("/proc/{}/fd", qemu.process.id), device);
-  qemu.last_look = look;
+  if (!found.last_look.expired()) co_return std::nullopt;
+  const auto look = std::make_shared<Look>(fmt::format("/proc/{}/fd", found.process.id), device);
+  found.last_look = look;
   for (const uint64_t inode : inodes) look->counts[inode] = 0;
   const std::function<int()> run = [look] { return look->run(); };
   if (co_await ask_a_child(runtime, patience, run) != 0) co_return std::nullopt;

@@ -1,5 +1,5 @@
-// Which files of one mount this machine's QEMUs have open, by their descriptors. It asks nothing of
-// any filesystem, so the daemon may ask about its own mount.
+// Which files of one mount this machine's processes have open, by their descriptors. It asks
+// nothing of any filesystem, so the daemon may ask about its own mount.
 #pragma once
 
 #include <map>
@@ -11,7 +11,7 @@
 
 namespace atsfs {
 
-struct FoundQemu {
+struct FoundProcess {
   Process process;
   uid_t user = 0;
   std::weak_ptr<void> last_look;  // which lasts for as long as its child
@@ -19,10 +19,12 @@ struct FoundQemu {
 
 using DescriptorCounts = std::map<uint64_t, size_t>;  // by inode
 
-// All that is_qemu() takes for one, and that the daemon can see.
-Task<std::vector<FoundQemu>> find_qemus(Runtime& runtime);
+// It is root, in the first namespaces of processes and of users.
+bool sees_every_process();
+// All that it does see.
+Task<std::vector<FoundProcess>> find_processes(Runtime& runtime);
 // How often it has each of `inodes` open on that device. Nothing if it keeps the answer back.
-Task<std::optional<DescriptorCounts>> count_descriptors(Runtime& runtime, FoundQemu& qemu,
+Task<std::optional<DescriptorCounts>> count_descriptors(Runtime& runtime, FoundProcess& found,
                                                         dev_t device, std::vector<uint64_t> inodes);
 
 }  // namespace atsfs

@@ -143,24 +143,33 @@ def test_a_base_is_judged_again_as_its_guest_starts(cast, way, locking, event, r
 
 
 @pytest.mark.parametrize("event", [change, rename_away])
-@pytest.mark.parametrize("option", ["--process", "--last"])
-def test_every_ticket_covers_a_base(cast, option, event):
+def test_a_ticket_that_names_its_process_covers_a_base(cast, event):
     lab = cast.lab(hosts=1)
     base, top = chain(lab)
     guest = cast.qemu(blockdev(top, "qcow2"))
     assert guest.writes("A", MiB)
     saved = save(guest, lab.directory / "saved")
-    if option == "--last":
-        guest.quit()
-    ticket = lab.atsfs("ticket", top, option, *[guest.process.pid] * (option == "--process")).stdout.strip()
-    if option == "--process":
-        guest.quit()
+    ticket = lab.atsfs("ticket", top, "--process", guest.process.pid).stdout.strip()
+    guest.quit()
     vouch(lab, top, "--ticket", ticket)
     guest = restore(cast, blockdev(top, "qcow2"), saved)
     assert guest.status() == "running"
     guest.quit()
     event(lab, base)
     assert ("/base, which has changed" if event is change else "not one that") in complaint(lab, top, ticket)
+
+
+@pytest.mark.parametrize("event", [None, change, rename_away, lambda lab, base: base.unlink()],
+                         ids=["untouched", "change", "rename_away", "unlink"])
+def test_a_guest_that_has_ended_gets_no_ticket_if_its_base_can_have_changed(cast, event):
+    lab = cast.lab(hosts=1)
+    base, top = chain(lab)
+    save_and_end(lab, cast.qemu(blockdev(top, "qcow2")), top)
+    if event:
+        lab.wait_for_release("base")
+        event(lab, base)
+    asked = lab.atsfs("ticket", top, "--last", check=False)
+    assert not asked.stdout and "nothing shows how that stood" in asked.stderr
 
 
 def test_a_snapshot_that_is_made_again_is_another_base(cast):
@@ -171,6 +180,7 @@ def test_a_snapshot_that_is_made_again_is_another_base(cast):
     saved, ticket = save_and_end(lab, cast.qemu(blockdev(top, "qcow2")), top)
     vouch(lab, top, "--ticket", ticket)
     _, ticket = save_and_end(lab, restore(cast, blockdev(top, "qcow2"), saved), top)
+    assert lab.atsfs("ticket", top, "--last").stdout.strip() == ticket
     wait_until(lambda: not lab.atsfs("snapshot", "delete", gold, check=False).returncode, "its deletion", 120)
     lab.atsfs("snapshot", "create", gold)
     assert "not one that this guest has had" in complaint(lab, top, ticket)

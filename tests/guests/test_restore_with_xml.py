@@ -61,6 +61,17 @@ def test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests(
     host.virsh("restore", saved)
 
 
+def test_with_a_generation_id_libvirt_itself_refuses_a_later_guests_xml(make_site):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    host.virsh("create", site.file_with(site.xml(host).read_text().replace("</name>", "</name><genid/>", 1)))
+    site.wait_until_marked(host)
+    host.virsh("save", "vm", saved)
+    host.virsh("restore", saved)
+    present = site.file_with(host.virsh("dumpxml", "--migratable", "vm"))
+    assert "genid" in host.attempt("save-image-define", saved, present).stderr
+
+
 @pytest.mark.parametrize("is_managed", [False, True])
 def test_a_save_whose_own_xml_was_edited_is_restored(make_site, is_managed):
     site = make_site(hosts=1)

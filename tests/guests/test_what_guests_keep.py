@@ -219,6 +219,35 @@ def test_a_snapshot_is_kept_for_a_guest_whose_opening_an_older_daemon_did_not_sa
     wait_until(lambda: delete().returncode == 0, "the deletion", 120)
 
 
+@pytest.mark.parametrize("daemon", ["sees it", "is blind"])
+def test_it_is_kept_for_any_process_that_has_had_it_open_since_that_daemon(cast, daemon):
+    """It is no QEMU. Without its guard, a daemon takes itself for one in a PID namespace."""
+    def delete(name):
+        return lab.atsfs("snapshot", "delete", peer.mount / f"base@{name}", check=False)
+
+    lab = cast.lab(bin_directory=ROOT / "build-hooks/bin")
+    home, peer = lab.hosts
+    home.environment = {"ATSFS_REMOVE_GUARD": "snapshots_opening_has_a_handle"}
+    home.kill_daemon(RESTART).start()
+    (home.mount / "base").write_bytes(b"b" * MiB)
+    for name in ("gold", "later"):
+        lab.atsfs("snapshot", "create", peer.mount / f"base@{name}")
+    reader = cast.holder(home.mount / "base@gold", "os.O_RDONLY")
+    home.environment = {"ATSFS_REMOVE_GUARD": "daemon_sees_every_process"} if daemon == "is blind" else {}
+    home.kill_daemon(RESTART).start()
+    wait_until(lambda: "keeping a snapshot" in home.log_text(), "its hold", 120)
+    (home.mount / "base@later").read_bytes()
+    home.kill_daemon(RESTART).start()
+    assert "is in use" in delete("gold").stderr and delete("later").returncode == 0
+    reader.do("os.close(f)")
+    if daemon == "is blind":
+        assert "is in use" in delete("gold").stderr
+        (home.mount / "base").rename(home.mount / "moved")  # so that the kernel forgets that name
+        assert not (home.mount / "base@gold").exists()
+        (home.mount / "moved").rename(home.mount / "base")
+    wait_until(lambda: delete("gold").returncode == 0, "the deletion", 120)
+
+
 def test_a_snapshot_is_kept_beneath_a_tools_overlay(cast):
     lab = cast.lab()
     home, peer = lab.hosts

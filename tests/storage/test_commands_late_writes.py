@@ -43,6 +43,26 @@ def test_no_write_lands_that_a_command_left(make_story, array):
     assert late_writes_of_a_killed_format(make_story(array)) == []
 
 
+@pytest.mark.parametrize("program_of_the_spare", ["mount", "check"])
+@pytest.mark.parametrize("array", ["port", "initiator"])
+def test_nor_one_that_was_left_under_the_name_of_3b9bbe59s_commands(make_story, array, program_of_the_spare):
+    """A daemon plays that command, since it writes under any name, and an eviction removes its key."""
+    story = make_story(array)
+    older = story.machine("kvm1", "kvm1:observer", story.urls[:1])
+    older.options += ["--workers", "0", "--sessions", "1"]
+    story.fence(older)
+    story.san.fault("stall", op="read", sectors="128+1")
+    if program_of_the_spare == "mount":
+        story.spare().start(wait=False)
+    else:
+        command = subprocess.Popen([story.owner().program, "check", story.urls[1], "--initiator-name",
+                                    NAME.format("kvm1")], stdout=subprocess.DEVNULL)
+        story.cast.callback(command.wait)
+        story.cast.callback(command.kill)
+    wait_until(lambda: any(each["op"] == "read" for each in story.san.held()), "its observer to have a key", 120)
+    assert story.late_writes() == []
+
+
 def test_a_format_that_was_cut_off_makes_nobody_vouch(make_story):
     story = make_story("initiator")
     kill_a_format(story)

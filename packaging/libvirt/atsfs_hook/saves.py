@@ -1,7 +1,8 @@
 """Finds the mark that was saved with a domain's memory.
 
 `virsh restore --xml` shows the hook that XML instead, whose tickets may be a later guest's. libvirt
-does not name the file, but by then it has it open, or its helper for --bypass-cache has.
+does not name the file, but by then it has it open, or its helper for --bypass-cache has. Of a sparse
+save it has read nothing through that descriptor.
 
 `virsh save-image-define` replaces the save's own XML, but its header goes on showing how long the
 first was. A mark's length follows from its tickets, so it fits no other save, but for one in 4,096.
@@ -41,8 +42,8 @@ def files_being_read() -> Iterator[Path]:
             descriptors += [(Path("/proc", child), "0") for child in (thread / "children").read_text().split()]
     for process, number in descriptors:
         with contextlib.suppress(OSError):
-            _, position, _, flags, *_ = (process / "fdinfo" / number).read_text().split()
-            path, is_read = process / "fd" / number, int(position) and int(flags, 8) & os.O_ACCMODE == os.O_RDONLY
+            _, _, _, flags, *_ = (process / "fdinfo" / number).read_text().split()
+            path, is_read = process / "fd" / number, int(flags, 8) & os.O_ACCMODE == os.O_RDONLY
             if is_read and (path.is_file() or path.is_block_device()):
                 yield path
 

@@ -54,7 +54,7 @@ Result<int> print_last(const Options& options, Json request) {
   for (int looks_left = 100; looks_left > 0; --looks_left) {
     ASSIGN(const Json answer, call_through_restarts(options.image, request));
     if (const auto ticket = field<std::string>(answer, "ticket")) {
-      ASSIGN(const std::string bases, list_bases(options.image, "", Listed::as_of_now));
+      ASSIGN(const std::string bases, list_bases(options.image, "", Listed::only_snapshots));
       return print(options, *ticket + bases, nullptr);
     }
     if (!answer.value("is_held", false))
