@@ -122,9 +122,10 @@ void Engine::write(Job& job) {
     return record(EventKind::executed, job, tear(job, *how), true);
   }
   std::span data = std::span(job.request.data).first(sectors_to_move(job) * sector_bytes);
-  if (data.empty()) return record(EventKind::executed, job);
+  if (data.empty() || suffers(job, Effect::forget_write)) return record(EventKind::executed, job);
   if (suffers(job, Effect::flip_bit)) flip_one_bit(data);
-  auto kind = job.decoded.force_unit_access ? Medium::Write::durable : Medium::Write::plain;
+  const bool is_forced = job.decoded.force_unit_access && !suffers(job, Effect::ignore_fua);
+  auto kind = is_forced ? Medium::Write::durable : Medium::Write::plain;
   if (Status outcome = medium.write(range.first, data, kind); !outcome) {
     job.reply = reply_to_change(outcome);
   }
@@ -174,7 +175,7 @@ void Engine::compare_and_write(Job& job) {
   } else if (auto differing = std::ranges::mismatch(current, data).in1;
              differing != current.end() &&
              job.matched_after_swaps != swaps_near(range.first).load() &&
-             (is_atomic_ || !job.matched_after_swaps)) {
+             (is_atomic_ || !job.matched_after_swaps) && !suffers(job, Effect::ignore_compare)) {
     job.reply = refusal(sense::miscompare);
     job.reply.miscompare_offset = uint32_t(differing - current.begin());
   } else {

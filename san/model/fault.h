@@ -60,6 +60,12 @@ enum class Effect : uint8_t {
   slow,        // each command takes `delay` longer to reach the array
   slow_abort,  // aborting these hosts' commands takes `delay`, and they land at the end of it
   cut_off,     // connections drop and logins are refused; commands already sent live on
+
+  // These break what atsfs assumes of an array. Each answers GOOD.
+  forget_write,    // a WRITE stores nothing
+  ignore_fua,      // a WRITE stays in the cache
+  ignore_keys,     // a WRITE passes the reservation with no key
+  ignore_compare,  // a COMPARE AND WRITE wins whatever the sector holds
 };
 
 constexpr bool is_hold(Effect effect) { return effect <= Effect::hold_connection; }

@@ -85,8 +85,10 @@ std::optional<Reply> Engine::reason_to_refuse(Job& job) {
   if (suffers(job, Effect::busy)) return Reply{.status = ScsiStatus::busy};
   if (suffers(job, Effect::aca_active)) return Reply{.status = ScsiStatus::aca_active};
   const bool is_test = opcode_of(job.request.cdb) == Opcode::test_unit_ready;
-  const bool conflicts = !job.session->access.allows(
-      options.eager_conflicts && is_test ? Need::reading : job.decoded.need);
+  const bool conflicts =
+      !job.session->access.allows(options.eager_conflicts && is_test ? Need::reading
+                                                                     : job.decoded.need) &&
+      !(job.decoded.operation == Operation::write && suffers(job, Effect::ignore_keys));
   if (!always_answered) {
     if (job.request.lun != 0) return refusal(sense::logical_unit_not_supported);
     if (conflicts && options.eager_conflicts) return conflict();

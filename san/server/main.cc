@@ -19,6 +19,10 @@ constexpr auto fault_kinds = R"(Kinds:
   medium-error  fail reads and writes
   bad-sector    lose the 4 KiB under --sectors, unreadable until one write covers it
   flip-bit      corrupt one bit of a read or write, and report success
+  forget-write  answer a write with success, and store nothing
+  ignore-fua    keep a write in the cache, although it has FUA
+  ignore-keys   let a write pass the reservation with no key
+  ignore-compare  let a compare-and-write win whatever the sector holds
   no-space      fail writes as a full thin array does
   reject-halfway  do half of a WRITE SAME, and reject it
   recovered-error succeed, with CHECK CONDITION and a remark

@@ -20,10 +20,11 @@ constexpr auto effect_names = std::to_array<std::string_view>({
     "short-keys", "non-optimised", "standby", "unavailable", "transitioning",
     "target-failure", "short-transfer", "port-failure", "no-lun", "new-firmware",
     "slow", "slow-abort", "cut-off",
+    "forget-write", "ignore-fua", "ignore-keys", "ignore-compare",
 });
 // clang-format on
 constexpr std::array<std::string_view, 3> loss_names{"random", "everything", "nothing"};
-static_assert(effect_names.size() == size_t(Effect::cut_off) + 1);
+static_assert(effect_names.size() == size_t(Effect::ignore_compare) + 1);
 
 template <typename Enum>
 Result<Enum> parse_name(std::span<const std::string_view> names, std::string_view name) {

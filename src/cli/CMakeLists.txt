@@ -3,8 +3,8 @@ pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 # Commands register themselves from static objects, which a linker would drop from a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cc commands/*.cc)
 add_executable(atsfs ${sources})
-target_link_libraries(atsfs PRIVATE atsfs_check atsfs_daemon atsfs_export atsfs_fuse atsfs_qualify atsfs_repair
-                                    CLI11::CLI11 PkgConfig::toml)
+target_link_libraries(atsfs PRIVATE atsfs_burn_in atsfs_check atsfs_daemon atsfs_export atsfs_fuse atsfs_qualify
+                                    atsfs_repair CLI11::CLI11 PkgConfig::toml)
 # Where the package keeps the libraries that Debian's releases do not have in common.
 target_link_options(atsfs PRIVATE LINKER:-rpath,/usr/lib/atsfs)
 

@@ -6,12 +6,12 @@
 #include <optional>
 #include <set>
 
+#include "device/heap_memory.h"
 #include "device/open_paths.h"
 #include "san/in_process/in_process_path.h"
 #include "tests/simulation/checkers/verdict.h"
 #include "tests/simulation/cluster/kernel_map.h"
 #include "tests/simulation/cluster/virtual_worker.h"
-#include "tests/support/heap_memory.h"
 #include "volume/volume.h"
 
 namespace atsfs::sim {

@@ -1,4 +1,4 @@
-// LastingMemory for tests, in which it outlives a Device or a Volume and not a process.
+// LastingMemory that outlives a Device or a Volume, and not a process.
 #pragma once
 
 #include <array>

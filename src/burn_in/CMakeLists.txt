@@ -1,0 +1,1 @@
+atsfs_library(atsfs_burn_in LINK atsfs_daemon)
