@@ -10,6 +10,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 ## The protocol
 
 - [Initiator names and mending: which design](names-and-mending.md)
+- [Proving the promises on somebody else's array](burn-in.md)
 - [One format, and converting older volumes](one-format.md)
 - [What keeping tenants apart costs](cost-of-ring-proxies.md)
 - [Why a takeover waits for what it cannot read](unreadable-at-a-takeover.md)

@@ -33,16 +33,20 @@ Task<Status> Race::contend(Instant until, Life life) {
     Counts counts = std::bit_cast<Counts>(expected);
     const uint64_t next = ++counts[rig_.board.own()];
     tried_ = std::max(tried_, next);
-    // No count ever comes to one with that bit in its highest byte.
-    const bool must_lose = attempt % 16 == 0;
-    if (must_lose) expected[rig_.loop.random() % max_hosts * sizeof next + 7] ^= 0x80;
     const auto desired = std::bit_cast<SectorBytes>(counts);
     CO_ASSIGN(const bool has_won, co_await life.device->compare_and_write(
                                       rig_.shared_block, expected, desired, Lane::metadata));
-    if (has_won && must_lose)
+    ++(has_won ? wins : losses);
+    if (!has_won) continue;
+    won_ = next;
+    // This one must lose, since no count gets that bit. It follows each win at once, or else the
+    // Device could take a peer's win for a rollback of ours: see device/recent_changes.h.
+    expected = desired;
+    expected[rig_.loop.random() % max_hosts * sizeof next + 7] ^= 0x80;
+    CO_ASSIGN(const bool has_won_again, co_await life.device->compare_and_write(
+                                            rig_.shared_block, expected, desired, Lane::metadata));
+    if (has_won_again)
       rig_.log.violate(Check::compare_and_write, "a compare-and-write won with the wrong bytes");
-    if (has_won) won_ = next;
-    if (!must_lose) ++(has_won ? wins : losses);
   }
   rig_.log.tally.count(Check::compare_and_write, std::min(wins, losses));
   co_return ok();

@@ -24,8 +24,7 @@ Task<Status> Pulse::stop() {
   is_stopping_ = true;
   const bool has_run = tasks_.running() > 0 || !paths_.empty();
   const Status status = co_await tasks_.join();
-  if (has_run && !is_excused_ && loop_.now() >= last_answer_ + shortest_outage)
-    note_outage(0, last_answer_, false);
+  if (has_run && !is_excused_) note_outage(0, last_answer_, false);
   CO_TRY(status);
   co_return co_await member_.persist(
       image_.file(), std::bind_front(&StampedImage::verify_all, &image_, Check::read_back));
@@ -54,8 +53,7 @@ Task<Status> Pulse::beat_in_lane(Handle& handle, uint64_t lane) {
 }
 
 void Pulse::note_an_answer() {
-  if (!is_excused_ && loop_.now() >= last_answer_ + shortest_outage)
-    note_outage(0, last_answer_, true);
+  if (!is_excused_) note_outage(0, last_answer_, true);
   is_excused_ = false;
   last_answer_ = loop_.now();
 }
@@ -71,13 +69,13 @@ Task<> Pulse::watch_paths() {
       PathHistory& history = paths_[path];
       const bool is_usable = states[path].usable;
       if (states[path].state == "spare") continue;  // it has given up its key for another host
-      if (!is_usable && history.was_usable) {
-        history.down_since = loop_.now();
+      if (!is_usable && history.was_usable) history.down_since = loop_.now();
+      if (is_usable && history.down_since) note_outage(path + 1, *history.down_since, true);
+      if (is_usable) history = {};
+      if (history.down_since && loop_.now() >= *history.down_since + shortest_outage &&
+          !std::exchange(history.was_told, true))
         log_.tell(
             fmt::format("path {} is {}: {}", path + 1, states[path].state, states[path].name));
-      } else if (is_usable && history.down_since) {
-        note_outage(path + 1, *std::exchange(history.down_since, std::nullopt), true);
-      }
       history.was_usable = is_usable;
     }
   }
@@ -88,6 +86,7 @@ Task<> Pulse::watch_paths() {
 
 void Pulse::note_outage(size_t path, Instant began, bool has_ended) {
   const Duration length = loop_.now() - began;
+  if (length < shortest_outage) return;
   log_.tally.add({log_.host(), path, log_.seconds_at(began), in_seconds(length), has_ended});
   if (!has_ended) return;
   log_.tell(path == 0 ? fmt::format("requests waited for {}", format_duration(length))

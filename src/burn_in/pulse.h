@@ -10,7 +10,7 @@ namespace atsfs::burn_in {
 class Pulse {
  public:
   static constexpr Shape shape{.pages = 1024, .in_each_block = 128};
-  static constexpr Duration shortest_outage = 1s;  // of requests
+  static constexpr Duration shortest_outage = 1s;  // each eviction may reset the LUN for less
 
   Pulse(EventLoop& loop, Logbook& log, Member& member, StampedImage image);
 
@@ -20,7 +20,7 @@ class Pulse {
 
  private:
   struct PathHistory {
-    bool was_usable = false;
+    bool was_usable = false, was_told = false;
     std::optional<Instant> down_since;
   };
 

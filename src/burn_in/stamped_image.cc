@@ -42,7 +42,6 @@ Task<Status> StampedImage::write(Handle& handle, uint64_t page, Generation gener
   const iovec from = as_iovec(bytes);
   pages[page].sent = generation;
   CO_TRY(co_await handle.write(shape_.offset_of(page), {&from, 1}));
-  CO_TRY(co_await handle.sync());
   pages[page].synced = generation;
   co_return ok();
 }
@@ -53,8 +52,9 @@ Task<Status> StampedImage::catch_up(Handle* handle, Generation generation, uint6
 }
 
 Task<Status> StampedImage::write_all(Generation generation, Handle& handle) {
-  co_return co_await for_each_page(
-      std::bind_front(&StampedImage::catch_up, this, &handle, generation));
+  CO_TRY(
+      co_await for_each_page(std::bind_front(&StampedImage::catch_up, this, &handle, generation)));
+  co_return co_await handle.sync();
 }
 
 void StampedImage::expect(Generation generation) {

@@ -44,7 +44,8 @@ class StampedImage {
 
   FileId file() const { return file_; }
 
-  // With its fsync.
+  // An answered write counts as synced, as atsfs promises. An fsync could send a flush, which would
+  // cover up for an array that ignores FUA.
   Task<Status> write(Handle& handle, uint64_t page, Generation generation);
   // Each page that is older. After a failure it goes on where it was.
   Task<Status> write_all(Generation generation, Handle& handle);

@@ -22,15 +22,24 @@ Task<Status> read_canary(Rig* rig, Life life) {
   co_return rig->log.check_goes_on();
 }
 
+// With timed fencing, a takeover waits so long.
+Duration time_to_drain(const Volume& volume) {
+  const Superblock& superblock = volume.superblock();
+  return superblock.timed_fencing ? volume.deadlines().grace + superblock.max_io_delay : 0s;
+}
+
+// An outage may rightly delay it beyond the limit, and then it shows nothing.
 // Only time in which this host's heartbeats were punctual counts, as for the takeover itself.
 Task<> time_the_reclaim(Rig& rig, Life life, Incarnation victim, bool had_space) {
   const Volume& volume = *life.volume;
   const Duration began = volume.healthy_time();
-  const Duration limit = volume.deadlines().stale_window + allowance_for_a_reclaim;
-  const uint64_t takeovers = volume.counters().takeovers;
+  const Duration limit =
+      volume.deadlines().stale_window + time_to_drain(volume) + allowance_for_a_reclaim;
+  const uint64_t takeovers = volume.counters().takeovers, outages = rig.log.tally.outage_count;
   while (!volume.registry().has_ended(victim)) {
     if (volume.is_fenced() || rig.log.is_halted()) co_return;
     if (volume.healthy_time() - began > limit) {
+      if (rig.log.tally.outage_count != outages) co_return;
       rig.log.violate(Check::dead_host, fmt::format("a dead host still had its space after {}",
                                                     format_duration(limit)));
     }
@@ -142,11 +151,10 @@ Task<Status> play_dead(Rig& rig, size_t victim) {
     co_await time_the_reclaim(rig, life, dead, its[2].get<bool>());
   } else if (!life.volume->is_fenced()) {
     // If it came back in time, it would recover itself.
-    const Superblock& superblock = life.volume->superblock();
-    const Duration window = life.volume->deadlines().stale_window;
-    const Duration least = window + 5 * life.volume->deadlines().beat_interval() + 2s;
-    const Duration most = window + 2 * allowance_for_a_reclaim;
-    rig.member.expect_a_takeover({superblock.timed_fencing ? most : least, most, rig.canary()});
+    const Deadlines deadlines = life.volume->deadlines();
+    const Duration least =
+        deadlines.stale_window + 5 * deadlines.beat_interval() + 2s + time_to_drain(*life.volume);
+    rig.member.expect_a_takeover({least, least + 2 * allowance_for_a_reclaim, rig.canary()});
     rig.member.crash();
     CO_TRY(co_await await_own_return(rig));
   }

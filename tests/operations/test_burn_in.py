@@ -159,6 +159,7 @@ def test_it_catches_a_compare_that_is_ignored(cast, tmp_path, make_san):
 
 def test_it_catches_compare_and_writes_that_are_not_atomic(cast, tmp_path, make_san):
     san = make_san(refusal_ends_atomicity=True, latency="100us-400us")
+    san.fault("notice", op="compare_and_write", count=1)
     assert "compare_and_write" in BurnIn(cast, tmp_path, san.url).failed_checks()
 
 
@@ -175,6 +176,7 @@ def test_nor_does_fencing_by_time(cast, tmp_path, make_san):
     assert verdicts(report) == {"P1": "passed", "P2": "passed", "P3": "not shown", "P4": "passed", "P5": "passed"}
 
 
+@pytest.mark.campaign
 def test_a_run_that_loses_a_host_shows_nothing_and_the_next_begins_anew(cast, tmp_path, make_san):
     san = make_san()
     run = BurnIn(cast, tmp_path, san.url, options=["--json", "--patience", "1s"])
@@ -197,8 +199,9 @@ def test_a_volume_with_another_host_or_file_is_only_read(cast, tmp_path, make_sa
     def refusal():
         run = BurnIn(cast, tmp_path, san.url, started=1)
         assert run.output() == (1, "")
-        assert not [op for host in ("observer", "burn-in-kvm1") for op in san.counters().get(host, {})
-                    if op in ("write", "compare_and_write", "write_same")]
+        counts = san.counters()
+        assert "burn-in-kvm1" not in counts
+        assert not any(counts["observer"][op]["commands"] for op in ("write", "compare_and_write", "write_same"))
         return run.logs[0].read_text()
 
     san = make_san()

@@ -15,6 +15,7 @@ BUDGETS = {
     "docs/architecture.md": 3750,
     "docs/array-freedoms.md": 3100,
     "docs/backups.md": 1010,
+    "docs/burn-in.md": 680,
     "docs/filesystem.md": 1370,
     "docs/format.md": 7520,
     "docs/guests.md": 2680,

@@ -37,9 +37,8 @@ std::vector<std::string> remarks_on(const Report& report) {
     remarks.emplace_back("With timed fencing the array keeps nobody out, so P3 cannot be shown.");
   if (report.is_too_large_to_fill)
     remarks.emplace_back("The volume is too large to fill. To show P5, use a smaller LUN.");
-  if (report.tally.outage_count == 0)
-    remarks.emplace_back(
-        "There was no outage, so this shows nothing of a failover or a power cut.");
+  if (std::ranges::none_of(report.tally.outages, &burn_in::Outage::path))
+    remarks.emplace_back("No path was down, so this shows nothing of a failover or a power cut.");
   return remarks;
 }
 

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/hooks.h"
+#include "device/paths/incidents.h"
 #include "device/scsi/codes.h"
 #include "device/scsi/scsi.h"
 
@@ -175,6 +176,7 @@ Task<Reply> Links::execute(Link& link, const Command& command, Runtime* worker) 
   ++outstanding_in_tick, ++link.traffic.outstanding;
   const uint64_t bytes = total_bytes(command.data_in) + total_bytes(command.data_out);
   link.traffic.outstanding_bytes += bytes;
+  const Instant sent = runtime_.now();
   Reply reply;
   if (!worker) {
     reply = co_await link.path().execute(command);
@@ -187,6 +189,7 @@ Task<Reply> Links::execute(Link& link, const Command& command, Runtime* worker) 
   ATSFS_ASSERT(outstanding_in_tick > 0 && link.traffic.outstanding >= outstanding_in_tick);
   --outstanding_in_tick, --link.traffic.outstanding;
   link.traffic.outstanding_bytes -= bytes;
+  if (!have_ended()) note_ending(runtime_, link.path(), command, reply, runtime_.now() - sent);
   // It will be repeated, but the array need not try again what it has failed to write out.
   const bool is_a_failed_flush = reply.outcome == Outcome::lost && reply.sense.key != 0 &&
                                  command.cdb == scsi::synchronize_cache().cdb;
@@ -386,6 +389,9 @@ void Links::take_out_of_use(Link& link, std::string_view why) {
   const bool is_expected = was_reset && !lun_.info().preemption_drains;
   spdlog::log(is_expected ? spdlog::level::info : spdlog::level::warn, "path {} is down: {}",
               link.path().name(), why);
+  note_incident(
+      runtime_,
+      {.kind = Incident::Kind::path_down, .path = link.path().name(), .detail = std::string(why)});
   suspect_lost_cache();
   changed_.notify_all();
 }
