@@ -205,6 +205,7 @@ Task<std::vector<Tally>> Board::pool_tallies(const Instant& deadline) {
     co_await loop_.sleep(5 * gap_between_looks);
   }
   std::vector<Tally> all;
+  all.reserve(tallies.size());
   for (const auto& [host, tally] : tallies) all.push_back(tally);
   co_return all;
 }

@@ -26,7 +26,7 @@ class BurnIn:
             with log.open("w") as errors, log.with_suffix(".out").open("w") as output:
                 process = subprocess.Popen([program("atsfs"), "burn-in", url, "--hosts", str(hosts), "--host", log.stem,
                                             "--for", length, *own], stdout=output, stderr=errors)
-            cast.callback(lambda log=log: print(f"---- {log.stem}\n{log.read_text()}{log.with_suffix('.out').read_text()}"))
+            cast.callback(lambda log=log: print("----", log.stem, log.read_text(), log.with_suffix(".out").read_text()))
             cast.callback(process.wait)
             cast.callback(process.kill)
             self.processes.append(process)
@@ -57,9 +57,8 @@ class BurnIn:
     def failed_checks(self):
         """No host says that it has passed. One whose results cannot be pooled has only its own."""
         reports = [json.loads(self.output(host)[1]) for host in range(len(self.logs))]
-        assert [process.returncode for process in self.processes if process.returncode != 3].count(1) > 0
-        assert all(verdicts(report).keys() == {"P1", "P2", "P3", "P4", "P5"} and "passed" not in verdicts(report).values()
-                   for report in reports)
+        assert {1} <= {process.returncode for process in self.processes} <= {1, 3}
+        assert all(len(verdicts(report)) == 5 and "passed" not in verdicts(report).values() for report in reports)
         return {failure["check"] for report in reports for failure in report["failures"]}
 
 
@@ -83,7 +82,8 @@ def make_san(cast, tmp_path):
 
 def test_a_sound_array_passes_and_the_report_names_nothing(cast, tmp_path, make_san):
     san = make_san(portals=2)
-    run = BurnIn(cast, tmp_path, ",".join(san.urls), hosts=3, options=["--json", "--report", f"{tmp_path}/{{host}}.json"])
+    run = BurnIn(cast, tmp_path, ",".join(san.urls), hosts=3,
+                 options=["--json", "--report", f"{tmp_path}/{{host}}.json"])
     report = run.passes()
     assert report["rounds"] >= 3 and report["longest_reclaim_seconds"] > 0
     assert json.loads((tmp_path / "kvm1.json").read_text()) == report

@@ -167,7 +167,7 @@ Result<int> run(Options options) {
   EventLoop loop;
   ASSIGN(const Report report, loop.run(burn_in::run(loop, run)));
   options.json ? print_json(to_json(report)) : print(report);
-  if (file.is_open() && !(file << to_json(report).dump(2) << std::endl))
+  if (file.is_open() && !(file << to_json(report).dump(2) << '\n').flush())
     return fail_with_errno(Code::io, "cannot write {}", options.report_file);
   const Verdict verdict = verdict_on(report.tally);
   return verdict == Verdict::passed ? 0 : verdict == Verdict::failed ? 1 : 3;
