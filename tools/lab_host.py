@@ -153,6 +153,14 @@ class Host:
                     process / "cmdline").read_bytes().split(b"\0")[1:3] == [b"keep", bytes(self.mount)]
         return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_keeper(process)]
 
+    def wardens(self) -> list[int]:
+        """One is beside each keeper, and one whose keeper was killed may linger."""
+        def is_warden(process: Path) -> bool:
+            with contextlib.suppress(OSError):
+                return (process / "cmdline").read_bytes().split(b"\0")[1:3] == [b"warden", bytes(self.mount)]
+            return False
+        return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_warden(process)]
+
     def children(self, name):
         def is_one(process):
             with contextlib.suppress(OSError):

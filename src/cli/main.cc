@@ -107,7 +107,8 @@ int run(int argument_count, char** arguments) {
 
   std::string name = app.get_subcommands().front()->get_name();
   // These have no settings, and must start even if their file has been spoilt meanwhile.
-  const bool is_a_helper = name == "keep" || name == "fd-proxy" || name == "ring-proxy";
+  const bool is_a_helper =
+      name == "keep" || name == "warden" || name == "fd-proxy" || name == "ring-proxy";
   Status configured = is_a_helper ? ok() : apply_config(app, config_file);
   const CLI::Option& host = *app.get_subcommand("mount")->get_option("--host");
   if (this_host().empty() && host.count() > 0) this_host() = host.results().back();

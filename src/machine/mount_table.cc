@@ -118,7 +118,8 @@ Result<fs::path> resolve(const fs::path& path) {
 MountRow mount_holding(const fs::path& path) { return row_holding(read_table(), path); }
 
 // The usual /sys/fs/fuse/connections may be missing or read-only, so we make a mount of our own.
-Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::string_view name) {
+Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::string_view name,
+                                         int access) {
   const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
   if (!context || fsconfig(context.number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return fail_with_errno(Code::denied, "cannot use fusectl");
@@ -127,7 +128,7 @@ Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::
   // A filesystem with no disk has the major number 0.
   const std::string path =
       fmt::format("{}/{}", device_number.substr(device_number.find(':') + 1), name);
-  FileDescriptor control(openat(connections.number(), path.c_str(), O_WRONLY | O_CLOEXEC));
+  FileDescriptor control(openat(connections.number(), path.c_str(), access | O_CLOEXEC));
   if (!control) return fail_with_errno(Code::denied, "cannot open {} in fusectl", path);
   return control;
 }
@@ -160,17 +161,24 @@ bool MountEntry::is_in_place() const {
          row.entry.device_number == device_number;
 }
 
-void MountEntry::fail_every_request() const {
-  if (!is_in_place()) return;
+std::vector<FileDescriptor> MountEntry::open_aborts_of_exports() const {
+  std::vector<FileDescriptor> aborts;
   const std::vector<MountRow> rows = read_table();
   for (const auto& [entry, kind] : rows) {
     if (kind != file) continue;
     const fs::path image = entry.source.substr(file_mount_prefix.size());
     if (row_holding(rows, image).entry.device_number != device_number) continue;
     // Not by its path, which a user may own.
-    if (const auto abort = open_fuse_control(entry.device_number, "abort"))
-      std::ignore = write(abort->number(), "1", 1);
+    if (auto abort = open_fuse_control(entry.device_number, "abort"))
+      aborts.push_back(std::move(*abort));
   }
+  return aborts;
+}
+
+void MountEntry::fail_every_request() const {
+  if (!is_in_place()) return;
+  for (const FileDescriptor& abort : open_aborts_of_exports())
+    std::ignore = write(abort.number(), "1", 1);
   // The dead mount is kept busy so that it stays, or files would land on the local disk.
   const FileDescriptor busy(open(mountpoint.c_str(), O_PATH | O_CLOEXEC));
   if (busy) umount2(mountpoint.c_str(), MNT_FORCE);

@@ -2,6 +2,7 @@
 // the daemon is stalled or dead.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -27,6 +28,8 @@ struct MountEntry {
   // For a mount that nobody will serve again, and for its file exports. Closing /dev/fuse does that
   // too, unless a process that cannot die has it open.
   void fail_every_request() const;
+  // fusectl's file for each of its file exports.
+  std::vector<FileDescriptor> open_aborts_of_exports() const;
 };
 
 // A file export has the type of its volume's mount, and a source that begins so.
@@ -52,8 +55,9 @@ std::vector<MountEntry> mounted_volumes();
 // Unmounts, even if files are open.
 bool detach(const std::filesystem::path& mountpoint);
 
-// One of the files that fusectl has for a mount, to write to.
-Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::string_view name);
+// One of the files that fusectl has for a mount.
+Result<FileDescriptor> open_fuse_control(const std::string& device_number, std::string_view name,
+                                         int access = O_WRONLY);
 
 // Checks that `mountpoint` is a free directory, after detaching what a dead daemon left there.
 // Returns its canonical path. Neither a daemon nor a keeper may be listening for that mount.

@@ -101,6 +101,23 @@ Result<pid_t> spawn(const std::string& program, std::vector<std::string> words,
   return child;
 }
 
+// See warden.h. A keeper that cannot start one goes on without.
+class Warden {
+ public:
+  explicit Warden(const fs::path& mountpoint) {
+    auto ends = new_pair(SOCK_STREAM);
+    if (!ends) return;
+    const std::vector<int> given{ends->second.number(), -1, -1};
+    if (spawn(own_program, {"atsfs-warden", "warden", mountpoint}, given))
+      input_ = std::move(ends->first);
+  }
+  Warden(const Warden&) = delete;
+  ~Warden() { send(input_.number(), "", 1, MSG_NOSIGNAL); }
+
+ private:
+  FileDescriptor input_;
+};
+
 // Starts daemons in the background, one at a time, until one of them serves.
 class Restarter {
  public:
@@ -315,6 +332,7 @@ Status run_keeper(const KeeperOptions& options) {
 
   start_expiring_pages(device, pages);
   const Result<MountEntry> mount = find_mount(options.mountpoint);
+  const Warden warden(options.mountpoint);
   // Never destroyed: a last close can take long, and the mount must not wait for it.
   static StoredFds& held = *new StoredFds(read_ledger());
   pollfd events[] = {{own_daemon, POLLIN}, {channel, POLLIN}};

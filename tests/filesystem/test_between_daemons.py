@@ -1,12 +1,10 @@
 """What can come between one daemon and the next: other mounts, new names, damage, and no daemon at all."""
 
-import contextlib
 import os
 import re
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from cast import abort_mount, comes_true, create, fence, outcome
@@ -174,16 +172,6 @@ def test_no_restart_believes_a_copy_that_a_grow_has_left_ahead(cast):
     assert host.start(wait=False).wait_for_exit() == 1 and "its copy is intact" in host.log_tail(1)
 
 
-def has_a_killed_child_that_cannot_end(host):
-    """It has its SIGKILL, and the kernel keeps it waiting for a page all the same."""
-    def is_one(process):
-        with contextlib.suppress(OSError):
-            pending = int(re.search(r"ShdPnd:\s+(\w+)", (process / "status").read_text())[1], 16)
-            return (str(host.mount) in (process / "cmdline").read_text() and pending >> signal.SIGKILL - 1 & 1
-                    and "folio_lock" in (process / "wchan").read_text())
-    return any(map(is_one, Path("/proc").glob("[0-9]*")))
-
-
 def test_a_mount_with_neither_daemon_nor_keeper_gives_errors(cast):
     lab = cast.lab(hosts=1)
     host, = lab.hosts
@@ -195,10 +183,24 @@ def test_a_mount_with_neither_daemon_nor_keeper_gives_errors(cast):
     time.sleep(2)
     for process in (host.pid, *host.keepers()):
         os.kill(process, signal.SIGKILL)
-    has_answered = reader.has_answered(8)
-    if not has_answered and has_a_killed_child_that_cannot_end(host):
-        pytest.xfail("D16: on this kernel no signal ends the child's wait")
-    assert has_answered, "the call hangs"
+    assert reader.has_answered(8), "the call hangs"
+
+
+def test_a_file_export_gives_errors_before_a_killed_keeper_is_replaced(cast):
+    host, reader = export_with_a_stuck_notice(cast)
+    host.kill()
+    assert outcome(reader, "os.pread(f, 1, 0)", seconds=8) in LOST
+
+
+def test_the_warden_of_a_killed_keeper_leaves_a_live_daemons_mount_alone(cast):
+    host, = cast.lab(hosts=1).hosts
+    guest = cast.holder(host.mount / "image").do(SAVE)
+    first, = wait_until(host.wardens, "a warden")
+    os.kill(*host.keepers(), signal.SIGKILL)
+    wait_until(lambda: host.wardens() and first not in host.wardens(), "the next warden alone", 120)
+    guest.do(SAVE).do("os.close(f)")
+    host.stop()
+    wait_until(lambda: not host.wardens(), "its end", 120)
 
 
 def test_a_file_export_with_neither_daemon_nor_keeper_gives_errors(cast):
@@ -210,6 +212,7 @@ def test_a_file_export_with_neither_daemon_nor_keeper_gives_errors(cast):
 
 def test_a_new_daemon_ends_the_file_exports_of_a_killed_keeper(cast):
     host, reader = export_with_a_stuck_notice(cast)
+    os.kill(*wait_until(host.wardens, "a warden"), signal.SIGKILL)
     host.restart()
     assert outcome(reader, "os.pread(f, 1, 0)", seconds=8) in LOST
     assert (host.directory / "file").read_bytes() == b"A" * 100 + b"B"
@@ -219,6 +222,7 @@ def test_a_new_daemon_ends_a_mount_that_only_a_stuck_process_holds(cast):
     host, = cast.lab(hosts=1).hosts
     guest = cast.holder(host.mount / "image").do(SAVE)
     keeper, = wait_until(host.keepers, "a keeper")
+    os.kill(*wait_until(host.wardens, "a warden"), signal.SIGKILL)
     pidfd_getfd, keepers_device = 438, 3
     cast.program("/").do(f"assert libc.syscall({pidfd_getfd}, os.pidfd_open({keeper}), {keepers_device}, 0) > 0")
     host.kill()
