@@ -84,6 +84,7 @@ Json to_json(const ExportOptions& options) {
                {"hold", options.holds},
                {"wait_nanoseconds", options.wait.count()}};
   if (options.owner) json["owner"] = {options.owner->user, options.owner->group};
+  if (!options.serial.empty()) json["serial"] = options.serial;
   return json;
 }
 
@@ -95,7 +96,8 @@ Result<ExportOptions> parse_options(const Json& json) try {
                         .is_file = is_file,
                         .read_only = json.at("read_only"),
                         .holds = json.value("hold", false),
-                        .wait = Duration(json.at("wait_nanoseconds").get<int64_t>())};
+                        .wait = Duration(json.at("wait_nanoseconds").get<int64_t>()),
+                        .serial = json.value("serial", "")};
   if (json.contains("owner")) options.owner = {json["owner"].at(0), json["owner"].at(1)};
   return options;
 } catch (const Json::exception& error) {

@@ -21,6 +21,7 @@ struct ExportOptions {
   bool holds = false;  // its guest's requests wait for a resume, in place of failing at a fence
   Duration wait{};     // for another holder to let go
   std::optional<Owner> owner;
+  std::string serial;  // that a socket's guest sees; if empty, one is made of the file's id
 
   bool operator==(const ExportOptions&) const = default;
 };

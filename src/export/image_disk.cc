@@ -100,6 +100,7 @@ Json ImageDisk::describe() const {
 }
 
 std::string ImageDisk::serial() const {
+  if (!record_.options.serial.empty()) return record_.options.serial;
   return fmt::format("{:06x}-{:x}", host_.volume()->volume_id() & 0xFF'FFFF,
                      record_.options.file.inode_number());
 }

@@ -8,6 +8,7 @@ import time
 
 import pytest
 from history.clients import relay
+from lab_host import RESTART
 from machines import BOTH_PATHS, FILE, VHOST, Disk
 from mounted import succeeds
 from processes import wait_until
@@ -254,6 +255,18 @@ def test_export_uses_a_queue_for_each_processor(make_fleet):
     interrupts = machine.run("awk '/virtio0-req/ {print $2 + $3}' /proc/interrupts").split()
     assert len(interrupts) == 2 and min(map(int, interrupts)) > 0
     assert machine.run("cat /sys/block/vda/serial")
+
+
+def test_a_socket_keeps_its_given_serial_number_through_a_restart(make_fleet):
+    fleet, serial = make_fleet(hosts=1), "web disk, 20 letters"
+    fleet.create_image(VHOST)
+    machine = fleet.wake(fleet.lab.hosts[0], VHOST, export_options=["--serial", serial])
+    assert machine.run("cat /sys/block/vda/serial").strip() == serial
+    machine.host.kill_daemon(RESTART).start()
+    assert machine.run("cat /sys/block/vda/serial").strip() == serial
+    refused = fleet.lab.atsfs("export", machine.host.mount / "disk", "--socket", machine.socket, "--serial",
+                              serial + "!", check=False)
+    assert "at most 20 characters" in refused.stderr
 
 
 def test_write_through_guest_loses_nothing_without_a_flush_even_after_migrating(make_fleet):

@@ -1,9 +1,12 @@
 """`atsfs burn-in` passes a sound array, and catches one that breaks a promise."""
 
 import json
+import os
+import random
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -121,6 +124,29 @@ def test_it_passes_through_a_failover_and_a_power_cut(cast, tmp_path, make_san):
     run.wait_for("requests waited", hosts=[0])
     run.end_after_this_round()
     assert any(outage["path"] == 1 and not outage["has_ended"] for outage in run.passes()["outages"])
+
+
+@pytest.mark.campaign
+@pytest.mark.parametrize("seed", range(int(os.environ.get("ATSFS_BURN_IN_SEEDS", "2"))))
+def test_no_mishap_of_a_sound_array_makes_it_fail(cast, tmp_path, make_san, seed):
+    """Some outlast the stale window, so hosts are fenced at any step."""
+    dice = random.Random(seed)
+    san = make_san(portals=2, cache="volatile", no_fua=seed % 2 == 1)
+    run = BurnIn(cast, tmp_path, ",".join(san.urls), hosts=3, length="1h")
+    run.wait_for(BEGUN)
+    for _ in range(40):
+        host, seconds = dice.choice([None, "burn-in-kvm1", "burn-in-kvm2", "burn-in-kvm3"]), dice.choice([0.3, 1, 2, 7])
+        kind, options = dice.choice([
+            ("stall", {"where": dice.choice(["fabric", "inside", "reply"]), "seconds": seconds}),
+            ("cut-off", {"portal": dice.choice([None, 1, 2]), "seconds": seconds}), ("busy", {"seconds": seconds}),
+            ("lose-reply", {"count": 3}), ("tear", {"count": 3, "garbage": True}), ("drop", {}),
+            ("medium-error", {"count": 20, "op": "read"}), ("power-cut", {"seconds": 0.5})])
+        print(kind, host, options)
+        san.fault(kind, None if kind == "power-cut" else host, **options)
+        time.sleep(dice.uniform(0, 3))
+    run.processes[0].send_signal(signal.SIGINT)
+    reports = [json.loads(run.output(host)[1]) for host in range(3)]
+    assert [(report["failures"], "ended early" in str(report["remarks"])) for report in reports] == [([], False)] * 3
 
 
 def test_it_catches_an_array_that_drops_a_synced_write(cast, tmp_path, make_san):

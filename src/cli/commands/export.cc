@@ -50,6 +50,10 @@ Result<int> run(Options options) {
     return fail(Code::invalid, "give --file or --socket. See `atsfs export --help`");
   }
   vhost::ExportOptions& served = options.served;
+  constexpr size_t longest_serial = 20;  // of virtio-blk
+  if (served.serial.size() > longest_serial ||
+      !std::ranges::all_of(served.serial, [](char each) { return each >= ' ' && each <= '~'; }))
+    return fail(Code::invalid, "give --serial at most {} characters of ASCII", longest_serial);
   ASSIGN(uint64_t inode, image_at(served.image));
   served.file = FileId::from_inode_number(inode);
   served.image = fs::absolute(served.image).lexically_normal();
@@ -102,6 +106,10 @@ Action define(CLI::App& app) {
       ->excludes(file);
   app.add_flag("--raw", options->is_raw,
                "Note for good that the image is raw, although it begins like another format")
+      ->needs("--socket");
+  app.add_option("--serial", options->served.serial,
+                 "The serial number that its guest sees (one that a copy or a restore changes)")
+      ->type_name("TEXT")
       ->needs("--socket");
   app.add_option("--owner", options->owner,
                  "The one user who may connect, or open the file (the daemon's; for a file, as the "
