@@ -683,3 +683,4 @@ Below, each is in one family, and the largest family comes first. The families a
 - [`qualify` and `format` wrote to another LUN than they had looked at](the-strangers-lun.md)
 - [Timed fencing let stock LIO pass, and corrupt the volume](timed-fencing-on-lio.md)
 - [Six habits of other arrays stopped the first day](first-day-on-an-array.md)
+- [Three groups of benchmarks drew no plot](three-benchmarks-drew-nothing.md)
