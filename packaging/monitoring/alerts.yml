@@ -75,3 +75,11 @@ groups:
         expr: increase(atsfs_request_failures_total[5m]) > 0
         labels: {severity: warning}
         annotations: {summary: "Requests fail on this host. The daemon's log says why"}
+      - alert: AtsfsBackupsHaveStopped
+        expr: time() - atsfs_backup_round_timestamp_seconds > 36 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "No round of a daily job has ended lately. Run atsfs backup status. See: Back up"}
+      - alert: AtsfsBackupIsTooOld
+        expr: time() - atsfs_backup_last_good_timestamp_seconds > 26 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "The backups of a file keep failing. Run atsfs backup status. See: Back up"}

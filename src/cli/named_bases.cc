@@ -16,11 +16,6 @@
 namespace atsfs::cli {
 namespace {
 
-struct NamedBase {
-  std::filesystem::path path;
-  uint64_t inode;
-};
-
 // Empty unless it is a qcow2 overlay.
 Result<std::string> read_name_of_base(const std::filesystem::path& image) {
   constexpr uint64_t place_field = 8, length_field = 16, longest_name = 1023;
@@ -37,6 +32,16 @@ Result<std::string> read_name_of_base(const std::filesystem::path& image) {
     return fail_with_errno(Code::io, "cannot read {}", image.string());
   return name;
 }
+
+Result<SavedBase> as_of_now(const NamedBase& base) {
+  ASSIGN(const Json answer,
+         call_through_restarts(base.path, {{"command", "last_ticket"}, {"inode", base.inode}}));
+  ASSIGN(const uint32_t written_in, field<uint32_t>(answer, "written_in"));
+  // A writer may have begun since the guest ended.
+  return SavedBase{base.inode, {answer.value("is_held", true) ? 0 : written_in + 1}};
+}
+
+}  // namespace
 
 // A guest can write any header into its raw disk, so nothing is opened beyond this volume, and a
 // file whose name says that it is raw is not read.
@@ -59,16 +64,6 @@ Result<std::vector<NamedBase>> named_bases(std::filesystem::path image) {
   }
   return bases;
 }
-
-Result<SavedBase> as_of_now(const NamedBase& base) {
-  ASSIGN(const Json answer,
-         call_through_restarts(base.path, {{"command", "last_ticket"}, {"inode", base.inode}}));
-  ASSIGN(const uint32_t written_in, field<uint32_t>(answer, "written_in"));
-  // A writer may have begun since the guest ended.
-  return SavedBase{base.inode, {answer.value("is_held", true) ? 0 : written_in + 1}};
-}
-
-}  // namespace
 
 Result<std::string> list_bases(const std::string& image, const std::string& known, Listed which) {
   ASSIGN(const std::vector<NamedBase> named, named_bases(image));

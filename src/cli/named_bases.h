@@ -2,6 +2,9 @@
 // daemon knows of a guest's files once that guest has ended, and show what a name leads to now.
 #pragma once
 
+#include <filesystem>
+#include <vector>
+
 #include "base/result.h"
 
 namespace atsfs::cli {
@@ -11,6 +14,14 @@ enum class Listed {
   named_only,  // likewise, but no medium
   as_of_now,   // whatever the headers name, as it stands now
 };
+
+struct NamedBase {
+  std::filesystem::path path;
+  uint64_t inode;
+};
+
+// The nearest first.
+Result<std::vector<NamedBase>> named_bases(std::filesystem::path image);
 
 // The end of a ticket's text (guest/saved_bases.h). `known` is the daemon's.
 Result<std::string> list_bases(const std::string& image, const std::string& known, Listed which);

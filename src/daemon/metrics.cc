@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/semaphore.h"
+#include "daemon/backup_metrics.h"
 #include "daemon/image_metrics.h"
 #include "daemon/readings.h"
 #include "machine/request_server.h"
@@ -109,6 +110,7 @@ class Snapshots {
     co_await loop.sleep(std::max(rested_ - loop.now(), 0ns));
     const Instant began = loop.now();
     text_ = prometheus::TextSerializer().Serialize(snapshot(daemon_, images_));
+    text_ += prometheus::TextSerializer().Serialize(backups_.families());
     ++taken_;
     rested_ = loop.now() + std::min(rest_for_each_moment * (loop.now() - began), longest_rest);
     co_return text_;
@@ -123,6 +125,7 @@ class Snapshots {
   Daemon& daemon_;
   ImageMetrics images_{daemon_};
   Semaphore taking_{daemon_.loop()};
+  BackupMetrics backups_{daemon_};
   std::string text_;
   uint64_t taken_ = 0;
   Instant rested_;

@@ -1,12 +1,16 @@
-"""The guide's nightly backup and its restore, under a real libvirtd, with the real guest agent."""
+"""`atsfs backup` as the guide has it, under two real libvirtds, with the real guest agent."""
 
 import contextlib
+import json
 import os
 import re
-import time
+import signal
+import subprocess
 
+import pytest
 from backups import names
 from guest import build_initramfs
+from libvirt_site import AS_SHARED
 from machines import MODULES
 from mounted import run
 from processes import ROOT, wait_until
@@ -32,60 +36,143 @@ def count_in(image):
     return int(run("debugfs", "-R", "cat /count", image).stdout)
 
 
-def test_an_operator_backs_up_and_restores_as_the_guide_says(make_lab):
-    lab = make_lab(hosts=1, size="16G")
-    image, backup = lab.hosts[0].mount / "web.raw", lab.directory / "backup/web.raw"
-    with contextlib.ExitStack() as stack:
-        site = Site(stack, lab, "file")
-        (host,) = site.hosts
-        stand_ins = {"/srv/vms": lab.hosts[0].mount, "/backup/": f"{backup.parent}/", "/backup\n": f"{backup.parent}\n",
-                     "/etc/cron.daily": lab.directory}
-        environment = os.environ | {"LIBVIRT_DEFAULT_URI": host.uri,
-                                    "PATH": f"{os.path.dirname(lab.hosts[0].program)}:{os.environ['PATH']}"}
+class Fleet:
+    """The VM "web" runs on the first host. Its second disk has no filesystem."""
 
-        def follow(block):
-            script = re.sub("|".join(stand_ins), lambda name: str(stand_ins[name[0]]), block)
-            run("bash", "-euxc", script, env=environment, timeout=600)
-
-        def said(verb):
-            console = (host.own / "var/log/libvirt/console").read_text(errors="replace")
-            return [int(number) for number in re.findall(rf"{verb} (\d+)\.", console)]
-
-        def wait_for_a_write():
-            seen = len(said("wrote"))
-            wait_until(lambda: len(said("wrote")) > seen, "the guest to write", 300)
-            return said("wrote")[-1]
-
-        run("mke2fs", "-q", "-t", "ext4", "-b", "4096", image, "64M")
+    def __init__(self, stack, lab):
+        self.lab, self.site = lab, Site(stack, lab, "file")
+        self.hosts, self.volume, self.backups = self.site.hosts, self.site.volume, lab.directory / "backup"
+        self.image = lab.hosts[0].mount / "web.raw"
+        run("mke2fs", "-q", "-t", "ext4", "-b", "4096", self.image, "64M")
+        run("truncate", "-s", "8M", lab.hosts[0].mount / "data.raw")
         agent = unpacked("qemu-guest-agent") / "usr/sbin/qemu-ga"
         build_initramfs(lab.directory / "initramfs", [*MODULES, "virtio_console"], [agent], script=GUEST)
-        xml = site.xml(host)
-        xml.write_text(re.sub("<source pool.*?>", f"<source file='{image}'/>", xml.read_text())
-                       .replace("'volume'", "'file'").replace("'qcow2'", "'raw'").replace(">guest<", ">web<")
-                       .replace("</devices>", CHANNEL))
-        host.virsh("define", xml)
-        host.virsh("start", "web")
-        wait_until(lambda: host.attempt("qemu-agent-command", "web", '{"execute": "guest-ping"}').returncode == 0,
-                   "the agent to answer", 300)
+        xml = self.site.xml(self.hosts[0])
+        text = re.sub("<source pool.*?>", f"<source file='{self.volume}/web.raw'/>", xml.read_text())
+        text = text.replace("'volume'", "'file'").replace("'qcow2'", "'raw'").replace(">guest<", ">web<")
+        second = re.search("<disk.*</disk>", text, re.S)[0].replace("web.raw", "data.raw").replace("vda", "vdb")
+        xml.write_text(text.replace("</devices>", second + CHANNEL))
+        self.hosts[0].virsh("define", xml)
+        self.hosts[0].virsh("start", "web")
+        self.wait_for_agent(self.hosts[0])
 
-        (first_night,) = blocks_under("Back up")
-        for block in (first_night, "/etc/cron.daily/backup-web"):
-            written = wait_for_a_write()
-            time.sleep(1)  # for another name
-            follow(block)
-            (name,) = names(image)
-            run("cmp", f"{image}@{name}", backup)
-            assert "needs_recovery" not in run("dumpe2fs", "-h", backup).stdout
-            run("e2fsck", "-fn", backup)
-            assert count_in(backup) >= written
+    def wait_for_agent(self, host):
+        wait_until(lambda: self.agent_says(host), "the agent to answer", 300)
 
-        wait_for_a_write()
-        roll_back, copy_back = blocks_under("Restore")
-        follow(roll_back)
-        assert wait_until(lambda: said("found"), "the guest to boot again", 300) == [count_in(backup)]
-        count = count_in(backup)
-        follow(copy_back)
-        run("cmp", backup, f"{image}@nightly-0")
-        assert count_in(backup) == count
-        wait_for_a_write()
-        assert said("found")[-1] == count
+    def agent_says(self, host):
+        done = host.attempt("qemu-agent-command", "web", '{"execute": "guest-fsfreeze-status"}')
+        return done.returncode == 0 and json.loads(done.stdout)["return"]
+
+    def command(self, host, script):
+        script = script.replace("/srv/vms", str(self.volume)).replace(" /backup", f" {self.backups}")
+        path = f"{os.path.dirname(host.host.program)}:{os.environ['PATH']}"
+        return host.inside("env", f"PATH={path}", "LIBVIRT_DEFAULT_URI=qemu:///system", "bash", "-euc", script)
+
+    def follow(self, host, script):
+        return run(*self.command(host, script), timeout=600).stdout
+
+    def said(self, verb, host=0):
+        console = (self.hosts[host].own / "var/log/libvirt/console").read_text(errors="replace")
+        return [int(number) for number in re.findall(rf"{verb} (\d+)\.", console)]
+
+    def wait_for_a_write(self, host=0):
+        seen = len(self.said("wrote", host))
+        wait_until(lambda: len(self.said("wrote", host)) > seen, "the guest to write", 300)
+        return self.said("wrote", host)[-1]
+
+    def newest(self):
+        """The rows of web's last backup."""
+        rows = json.loads(self.follow(self.hosts[0], "atsfs backup list web --from /backup --json"))["backups"]
+        return [row for row in rows if row["name"] == max(rows, key=lambda row: (row["time"], rows.index(row)))["name"]]
+
+    def count_in_a_clean_backup(self):
+        copy = self.lab.directory / "copy.raw"
+        self.follow(self.hosts[0], f"atsfs backup restore /srv/vms/web.raw --from /backup --as {copy} --force")
+        run("cmp", f"{self.image}@{names(self.image)[0]}", copy)
+        assert "needs_recovery" not in run("dumpe2fs", "-h", copy).stdout
+        run("e2fsck", "-fn", copy)
+        return count_in(copy)
+
+
+@pytest.fixture
+def fleet(make_lab):
+    with contextlib.ExitStack() as stack:
+        yield Fleet(stack, make_lab(hosts=2, size="16G", mount_options=AS_SHARED))
+
+
+def test_an_operator_backs_up_and_restores_as_the_guide_says(fleet):
+    first, second = fleet.hosts
+    (first_night,) = blocks_under("Back up")
+    for block in (first_night, "atsfs backup run /srv/vms --to /backup"):
+        written = fleet.wait_for_a_write()
+        fleet.follow(first, block)
+        assert [row["consistency"] for row in fleet.newest()] == ["frozen", "frozen"]
+        assert (count := fleet.count_in_a_clean_backup()) >= written
+
+    fleet.wait_for_a_write()
+    go_back, drill = blocks_under("Restore")
+    fleet.follow(first, go_back)
+    assert wait_until(lambda: fleet.said("found"), "the guest to boot again", 300) == [count]
+    fleet.follow(second, drill)
+    assert wait_until(lambda: fleet.said("found", 1), "its copy to boot", 300) == [count]
+    second.virsh("destroy", "web-restored")
+    assert second.virsh("domuuid", "web-restored") != first.virsh("domuuid", "web")
+
+    # A VM that is off, and defined only on the other host.
+    first.virsh("destroy", "web")
+    fleet.follow(first, "atsfs backup join /srv/vms")
+    fleet.follow(second, "atsfs backup run /srv/vms --to /backup")
+    assert [row["consistency"] for row in fleet.newest()] == ["idle", "idle"]
+    count = count_in(fleet.image)
+    first.virsh("undefine", "web")
+    fleet.follow(second, """for disk in /srv/vms/{web,data}.raw; do atsfs snapshot delete --all $disk; rm $disk; done
+        rm /srv/vms/web-*.xml
+        atsfs backup restore web --from /backup; virsh define /srv/vms/web-*.xml; virsh start web""")
+    wait_until(lambda: len(fleet.said("found", 1)) == 2, "it to boot from its lost disks", 300)
+    assert fleet.said("found", 1)[1] >= count
+
+
+def test_a_vm_is_frozen_by_whichever_host_has_it_and_never_left_frozen(fleet):
+    first, second = fleet.hosts
+    night = "atsfs backup run /srv/vms --to /backup --json"
+    wait_until(lambda: fleet.lab.hosts[1].mount.joinpath(".domains/h0/web.xml").exists(), "its XML to be kept")
+    assert json.loads(fleet.follow(second, night))["unfrozen"] == 2  # the first host has no timer yet
+    assert [row["consistency"] for row in fleet.newest()] == ["crash", "crash"]
+
+    migration = fleet.site.migration(first, second, "--live")
+    first.virsh(*["web" if word == "guest" else word for word in migration])
+    fleet.wait_for_agent(second)
+    fleet.follow(second, "atsfs backup join /srv/vms")
+    written = fleet.wait_for_a_write(1)
+    with subprocess.Popen(fleet.command(first, night), stdout=subprocess.PIPE) as leader:
+        wait_until(lambda: fleet.follow(second, "atsfs backup join /srv/vms"), "the timer to find the round", 120)
+        assert json.loads(leader.communicate()[0])["frozen"] == 2
+    assert fleet.count_in_a_clean_backup() >= written
+
+    # This virsh holds the helper up just after a freeze.
+    tools, frozen = fleet.lab.directory / "tools", fleet.lab.directory / "frozen"
+    tools.mkdir()
+    (tools / "virsh").write_text(f"""#!/bin/sh
+/usr/bin/virsh "$@" || exit
+[ $3 = domfsfreeze ] || exit 0
+[ -z "$KILLS_THE_HELPER" ] || kill -KILL $PPID
+touch {frozen}; while [ -e {frozen} ]; do sleep 0.1; done
+""")
+    (tools / "virsh").chmod(0o755)
+    with subprocess.Popen(fleet.command(second, f"PATH={tools}:$PATH {night}"), start_new_session=True) as doomed:
+        wait_until(frozen.exists, "the freeze", 120)
+        os.killpg(doomed.pid, signal.SIGKILL)
+    assert fleet.agent_says(second) == "frozen"
+    frozen.unlink()
+    fleet.wait_for_a_write(1)
+    wait_until(lambda: not list(fleet.lab.hosts[1].mount.glob(".backups/frozen/*")), "the helper to end")
+
+    with subprocess.Popen(fleet.command(second, f"KILLS_THE_HELPER=1 PATH={tools}:$PATH {night}"),
+                          start_new_session=True) as doomed:
+        wait_until(frozen.exists, "the freeze", 120)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(doomed.pid, signal.SIGKILL)
+    frozen.unlink()
+    while fleet.agent_says(second) != "thawed":
+        fleet.follow(second, "atsfs backup join /srv/vms")
+    fleet.wait_for_a_write(1)

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import time
 import urllib.parse
 import urllib.request
 
@@ -69,6 +70,8 @@ def query(prometheus, expression):
 
 
 def test_the_metrics_are_well_formed_and_true(lab):
+    job = {"directory": "/srv/vms", "destination": "/backup", "good_since": time.time(), "failures": 1}
+    lab.hosts[0].call("backup-report", jobs=[job | {"failed": [['/srv/vms/"a"\n', time.time()]]}])
     text = fetch(metrics_address(lab.hosts[0]), "/metrics")
     run(tool("promtool"), "check", "metrics", input=text)
     values = {name: float(value) for name, value in re.findall(r"^(atsfs\S+) (\S+)$", text, re.M)}

@@ -72,7 +72,7 @@ def check_unit(clean_root, make_lab):
         f'url = "{lab.url}"\nmountpoint = "/srv"\nhost = "unit"\nmetrics = "off"\n'
     )
     inside(clean_root, """
-        test -z "$(systemd-analyze verify --man=no atsfs{,-autostart,-wait}@vms.service 2>&1 | tee /dev/stderr)"
+        test -z "$(systemd-analyze verify --man=no atsfs{,-autostart,-wait,-backup}@vms.service atsfs-backup@vms.timer 2>&1 | tee /dev/stderr)"
         $(sed -n 's/%i/vms/; s/^ExecStart=//p' /lib/systemd/system/atsfs@.service) --background
         touch /srv/from-the-unit
     """)

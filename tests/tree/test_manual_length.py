@@ -14,7 +14,7 @@ BUDGETS = {
     "SECURITY.md": 300,
     "docs/architecture.md": 3750,
     "docs/array-freedoms.md": 3100,
-    "docs/backups.md": 1010,
+    "docs/backups.md": 1850,
     "docs/filesystem.md": 1370,
     "docs/format.md": 7520,
     "docs/guests.md": 2680,

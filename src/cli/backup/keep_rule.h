@@ -1,0 +1,28 @@
+// Which backups of a disk stay. It counts backups and not their age, so a disk whose backups have
+// stopped loses none.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cli/backup/record.h"
+
+namespace atsfs::cli::backup {
+
+class KeepRule {
+ public:
+  // Like "7d,4w", or "all". A bare number is so many of the newest.
+  static Result<KeepRule> parse(std::string_view text);
+
+  // Nothing if it keeps all.
+  std::optional<size_t> most_kept() const;
+  // By identity. The newest that is whole and sound is always among them, and so is the newest.
+  std::set<uint64_t> choose(const std::vector<Backup>& backups) const;
+
+ private:
+  void choose_among(const std::vector<const Backup*>& newest_first, std::set<uint64_t>& kept) const;
+
+  std::map<char, uint32_t> counts_;  // by unit
+};
+
+}  // namespace atsfs::cli::backup
