@@ -58,6 +58,7 @@ def beside_quiet_guests(
     figures = {
         "calm_p99_ms": calm.p99("quiet"),
         "p99_ms": busy.percentiles("quiet", onset)["p99_ms"],
+        "after_1s_p99_ms": busy.percentiles("quiet", min(onset, 1))["p99_ms"],
         "onset_p99_ms": busy.p99("quiet"),
         "array_percent": 100 * max(used["commands"] / COMMAND_RATE, link_seconds) / (seconds - onset),
     }

@@ -43,7 +43,9 @@ class Caller {
         find_process_(std::move(find_process)) {}
 
   bool is_trusted() const;
-  bool is_process(int32_t id) const { return id != 0 && find_process_ && find_process_() == id; }
+  uint32_t user() const { return user_; }
+  int32_t process() const { return find_process_ ? find_process_() : 0; }  // 0 if it is not known
+  bool is_process(int32_t id) const { return id != 0 && process() == id; }
 
   Status check_access(const Ownership& file, FileKind kind, uint32_t rights) const;
   Status check_change(const Ownership& file, FileKind kind, const AttributeChanges& changes) const;

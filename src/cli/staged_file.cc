@@ -6,6 +6,8 @@
 #include <cstring>
 #include <random>
 
+#include "machine/chore_mark.h"
+
 namespace atsfs::cli {
 
 namespace fs = std::filesystem;
@@ -42,6 +44,7 @@ Result<std::unique_ptr<StagedFile>> StagedFile::create(const fs::path& path, mod
   if (!file->descriptor_) {
     return fail_with_errno(Code::io, "cannot create {}", path.string());
   }
+  mark_as_chore(file->descriptor());
   return file;
 }
 

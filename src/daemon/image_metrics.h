@@ -1,4 +1,5 @@
-// The metrics that name images: those of the 200 open ones that have had most requests.
+// The metrics that name images: those of the 200 open ones that have had most requests. And those
+// of their directories' quotas.
 #pragma once
 
 #include <prometheus/metric_family.h>
@@ -8,6 +9,8 @@
 #include "guest/host.h"
 
 namespace atsfs {
+
+std::string label_of(const std::string& path);
 
 class ImageMetrics {
  public:

@@ -12,6 +12,7 @@
 #include "daemon/image_metrics.h"
 #include "daemon/readings.h"
 #include "machine/request_server.h"
+#include "volume/snapshots.h"
 
 namespace atsfs {
 namespace {
@@ -31,14 +32,16 @@ MetricFamily to_family(const Reading& reading) {
           {metric}};
 }
 
-ClientMetric::Histogram to_histogram(const LatencyHistogram& latencies, const Tally& tally) {
-  ClientMetric::Histogram histogram{tally.requests, in_seconds(tally.time)};
-  uint64_t so_far = 0;
-  for (size_t bucket = 0; bucket < LatencyHistogram::bounded_buckets; ++bucket) {
-    so_far += latencies.counts[bucket];
-    histogram.bucket.push_back({so_far, in_seconds(LatencyHistogram::upper_bound(bucket))});
+template <typename Buckets>
+ClientMetric::Histogram to_histogram(std::span<const uint64_t> counts, Duration time) {
+  ClientMetric::Histogram histogram{0, in_seconds(time)};
+  for (size_t bucket = 0; bucket < counts.size(); ++bucket) {
+    histogram.sample_count += counts[bucket];
+    histogram.bucket.push_back(
+        {histogram.sample_count, bucket < Buckets::bounded_buckets
+                                     ? in_seconds(Buckets::upper_bound(bucket))
+                                     : std::numeric_limits<double>::infinity()});
   }
-  histogram.bucket.push_back({tally.requests, std::numeric_limits<double>::infinity()});
   return histogram;
 }
 
@@ -56,7 +59,8 @@ Families request_families(const Activity& activity) {
       family.metric.push_back({.label = {{"operation", std::string(operation_names[operation])}}});
       return family.metric.back();
     };
-    add_to(times).histogram = to_histogram(totals.latencies[operation], tally);
+    add_to(times).histogram =
+        to_histogram<LatencyHistogram>(totals.latencies[operation].counts, tally.time);
     add_to(bytes).counter.value = double(tally.bytes);
     add_to(failures).counter.value = double(tally.failures);
   }
@@ -77,9 +81,46 @@ MetricFamily path_family(const std::vector<PathState>& paths) {
   return family;
 }
 
+Families command_families(const std::vector<PathState>& paths) {
+  MetricFamily times{"atsfs_path_command_duration_seconds",
+                     "Time that the array took over a read or write of up to 32 KiB",
+                     MetricType::Histogram};
+  MetricFamily errors{"atsfs_path_errors_total",
+                      "Commands that were answered with BUSY, failed or were lost",
+                      MetricType::Counter};
+  for (size_t index = 0; const PathState& path : paths) {
+    const PathCounts& counts = path.counts;
+    const ClientMetric labelled{
+        .label = {{"number", std::to_string(++index)}, {"path", path.name}}};
+    times.metric.emplace_back(labelled).histogram =
+        to_histogram<PathCounts>(counts.small_by_time, Duration(counts.small_nanoseconds));
+    for (const auto& [kind, count] :
+         {std::pair("busy", counts.busy), std::pair("failed", counts.failed),
+          std::pair("lost", counts.lost)}) {
+      errors.metric.emplace_back(labelled).label.push_back({"kind", kind});
+      errors.metric.back().counter.value = double(count);
+    }
+  }
+  return {times, errors};
+}
+
+// One host may have several volumes.
+void add_volume_label(Families& families, Volume& volume) {
+  const HostSession& session = volume.snapshots().context().session;
+  const std::string& label = session.superblock().label;
+  const ClientMetric::Label added{
+      "volume",
+      label.empty() ? fmt::format("{:016x}", session.geometry().volume_id) : label_of(label)};
+  for (MetricFamily& family : families) {
+    for (ClientMetric& metric : family.metric) metric.label.push_back(added);
+  }
+}
+
 Families snapshot(Daemon& daemon, ImageMetrics& images) {
   Families families = request_families(daemon.activity());
-  families.push_back(path_family(daemon.rejoiner().device().paths()));
+  const std::vector<PathState> paths = daemon.rejoiner().device().paths();
+  families.push_back(path_family(paths));
+  std::ranges::move(command_families(paths), std::back_inserter(families));
   for (const Reading& reading : take_readings(daemon.rejoiner(), daemon.activity())) {
     families.push_back(to_family(reading));
   }
@@ -91,6 +132,7 @@ Families snapshot(Daemon& daemon, ImageMetrics& images) {
                                 "Images with a request that has waited for 5 s, also in a QEMU "
                                 "that its failure has paused"}));
   std::ranges::move(images.families(), std::back_inserter(families));
+  add_volume_label(families, *daemon.volume());
   return families;
 }
 

@@ -1,7 +1,9 @@
 #include "daemon/status_service.h"
 
 #include "check/views/file_count.h"
+#include "daemon/diagnoser.h"
 #include "daemon/page_maker.h"
+#include "daemon/questions.h"
 #include "volume/status_board.h"
 
 namespace atsfs {
@@ -37,7 +39,8 @@ auto trouble_on(const StatusPage& page) {
   for (const ImageStatus& image : page.images) {
     if (image.has_met_damage) damaged.insert(image.file);
   }
-  return std::tuple(page.paths_down, page.stopped_guests, page.waiting_images, damaged);
+  return std::tuple(page.paths_down, page.stopped_guests, page.waiting_images, damaged,
+                    page.diagnoses);
 }
 
 Task<Result<Json>> list_damage(Daemon* daemon, Json) {
@@ -51,6 +54,7 @@ class StatusService final : public Service {
  public:
   explicit StatusService(Daemon& daemon) : daemon_(daemon) {
     daemon.add_command("damage", std::bind_front(list_damage, &daemon));
+    daemon.add_command("ask-about", std::bind_front(&Questions::ask, &questions_));
   }
 
   Task<Status> start() override {
@@ -82,7 +86,18 @@ class StatusService final : public Service {
     return guests.size();
   }
 
+  // Several questions are answered in turn.
+  void add_diagnoses(StatusPage& page, const Diagnoser& diagnoser, uint64_t beats) {
+    page.slow_array_milliseconds =
+        uint16_t(std::min<int64_t>(diagnoser.slow_array() / 1ms, UINT16_MAX));
+    const std::vector<FileId> asked = questions_.review();
+    if (asked.empty()) return;
+    page.diagnoses = {diagnoser.diagnose(asked[beats % asked.size()])};
+    page.images.resize(std::min(page.images.size(), images_beside_a_diagnosis));
+  }
+
   Task<> keep_publishing() {
+    Diagnoser diagnoser(daemon_.activity(), daemon_.loop().now());
     PageMaker maker(daemon_.activity(), daemon_.loop().now());
     Lasting paths_down, stopped_guests;
     StatusPage published;
@@ -91,13 +106,14 @@ class StatusService final : public Service {
       const std::shared_ptr<Volume> volume = daemon_.volume();
       const Instant now = daemon_.loop().now();
       const bool is_due = beats % beats_between_pages == 0;
-      if (is_due) maker.sample(now);
+      const std::vector<PathState> paths = daemon_.rejoiner().device().paths();
+      if (is_due) maker.sample(now), diagnoser.sample(now, paths);
       if (volume->is_fenced()) continue;
       if (std::exchange(published_by, volume->incarnation()) != volume->incarnation())
         published = {};
 
       StatusPage page = maker.page(now);
-      const std::vector<PathState> paths = daemon_.rejoiner().device().paths();
+      if (volume->features().has(Feature::diagnoses)) add_diagnoses(page, diagnoser, beats);
       page.paths_down = paths_down.of(std::ranges::count_if(paths, is_down), now);
       if (is_due || stopped_guests.has_begun())
         page.stopped_guests = stopped_guests.of(count_stopped_guests(), now);
@@ -152,6 +168,7 @@ class StatusService final : public Service {
   }
 
   Daemon& daemon_;
+  Questions questions_{daemon_};
   bool stopping_ = false;
   Signal stop_requested_{daemon_.loop()};
   TaskGroup tasks_{daemon_.loop()};

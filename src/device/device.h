@@ -24,6 +24,7 @@
 #include "base/task.h"
 #include "base/units.h"
 #include "device/channel.h"
+#include "device/path_counts.h"
 
 namespace atsfs {
 
@@ -103,6 +104,7 @@ struct PathState {
   std::string trouble;                // why it is avoided, if it is: see Trouble
   bool is_in_use = false;             // it is among those of the best rank
   bool is_gone = false;               // the kernel has removed it, and no other has come instead
+  PathCounts counts{};
 };
 
 // Who a host with a given iSCSI name is to the array. All zeros for any other.

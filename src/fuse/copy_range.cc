@@ -17,7 +17,7 @@ void record_a_chore(Opening& opening, Operation operation, uint64_t bytes, Durat
                     bool succeeded) {
   Activity::Meter& meter = opening.file.queue.meter();
   meter.record(operation, bytes, took, succeeded);
-  meter.limiter.leave_out({1, succeeded ? bytes : 0, took});
+  meter.note_chore({1, succeeded ? bytes : 0, took});
 }
 
 Task<Status> copy_piece(Connection& connection, RangeCopy copy, uint64_t skip, uint64_t length) {

@@ -20,6 +20,12 @@ void Tally::add(uint64_t request_bytes, Duration took, bool succeeded) {
   }
 }
 
+IoTotals reads_and_writes(const ByOperation<Tally>& tallies) {
+  const Tally& reads = tallies[size_t(Operation::read)];
+  const Tally& writes = tallies[size_t(Operation::write)];
+  return {reads.requests + writes.requests, reads.bytes + writes.bytes, reads.time + writes.time};
+}
+
 std::string describe_wait(Duration wait) {
   return wait == 0s ? "" : "a request has waited for " + std::to_string(wait / 1s) + " s";
 }
@@ -32,7 +38,8 @@ void LatencyHistogram::add(Duration took) {
 void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
                              ThreadId thread) {
   const auto index = size_t(operation);
-  if (operation <= Operation::write && limiter.brake.is_on()) limiter.brake.note_answer(took);
+  if (operation <= Operation::write && limiter.brake.is_on())
+    limiter.brake.note_answer(took, bytes);
   {
     std::scoped_lock lock(mutex_);
     tallies_[index].add(bytes, took, succeeded);
@@ -45,7 +52,10 @@ void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took,
 }
 
 void Activity::Meter::add_delay(Operation operation, Duration delay) {
-  if (operation <= Operation::write) limiter.leave_out({.time = delay});
+  if (operation <= Operation::write) {
+    limiter.traffic.leave_out({.time = delay});
+    limiter.time_delayed += delay;
+  }
   std::scoped_lock lock(mutex_);
   tallies_[size_t(operation)].time += delay;
 }

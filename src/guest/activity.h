@@ -46,6 +46,8 @@ struct LatencyHistogram {
 template <typename T>
 using ByOperation = std::array<T, operation_names.size()>;
 
+IoTotals reads_and_writes(const ByOperation<Tally>& tallies);
+
 // A guest's requests that have failed, and at which its QEMU may have paused.
 struct FailedRequests {
   Instant first, last;
@@ -63,6 +65,10 @@ class Activity {
 
     void record(Operation operation, uint64_t bytes, Duration took, bool succeeded,
                 ThreadId thread = the_core);
+    // For a request that has been recorded. On the core.
+    void note_chore(IoTotals chore) {
+      limiter.traffic.leave_out(chore), activity_.traffic.leave_out(chore);
+    }
     // A request's wait for the limit. The host's totals leave it out, since it is no fault.
     void add_delay(Operation operation, Duration delay);
     ByOperation<Tally> tallies() const;
@@ -101,6 +107,7 @@ class Activity {
     uint64_t requests_on_workers = 0;  // that needed nothing of the core
   };
   Totals totals() const;
+  GuestsTraffic traffic;  // of those
 
   std::vector<std::pair<Duration, FileId>> long_waits(Instant now) const;  // the longest first
 

@@ -34,8 +34,9 @@ struct GuestRequest {
   LateBuffer *workers_memory = nullptr, *cores_memory = nullptr;
   bool is_steady = false;  // nobody changes a write's data before it has ended, which saves a copy
   ZeroMode zero_mode = ZeroMode::punch;
-  bool keeps_size = true;  // of a zeroing
-  ThreadId origin;         // where it arrived, and so whose session should carry its data
+  bool keeps_size = true;           // of a zeroing
+  ThreadId origin;                  // where it arrived, and so whose session should carry its data
+  uint64_t chores_piece_bytes = 0;  // the most for one command, if it is a chore's and no guest's
 
   // GuestDisk sets these.
   ThreadId served_by;

@@ -7,12 +7,20 @@
 namespace atsfs {
 
 Task<> ImageShares::run() {
-  Instant last = host_.loop().now();
+  Instant glanced_at = host_.loop().now(), looked_at = glanced_at;
   while (!stopping_) {
-    co_await stop_requested_.wait_for(look_interval);
+    co_await stop_requested_.wait_for(glance_interval);
+    if (stopping_) break;
     const Instant now = host_.loop().now();
-    if (!stopping_) look(now - std::exchange(last, now));
+    const bool is_urgent = glance(now - std::exchange(glanced_at, now));
+    if (is_urgent || now >= looked_at + look_interval) look(now - std::exchange(looked_at, now));
   }
+}
+
+bool ImageShares::glance(Duration elapsed) {
+  const IoTotals traffic =
+      host_.activity().traffic.take(reads_and_writes(host_.activity().totals().tallies));
+  return host_.volume()->scheduler().glance_at_guests(elapsed, traffic);
 }
 
 void ImageShares::stop() {
@@ -27,13 +35,7 @@ void ImageShares::look(Duration elapsed) {
     Activity::Meter& meter = *listed.lock();  // its holders are on this thread
     Limiter& limiter = meter.limiter;
     if (limiter.brake.is_on()) limiter.time_held += elapsed;
-    const ByOperation<Tally> tallies = meter.tallies();
-    Limiter::Traffic total;
-    for (const Operation operation : {Operation::read, Operation::write}) {
-      const Tally& tally = tallies[size_t(operation)];
-      total.requests += tally.requests, total.bytes += tally.bytes, total.time += tally.time;
-    }
-    const Limiter::Traffic traffic = limiter.take_guests_traffic(total);
+    const IoTotals traffic = limiter.traffic.take(reads_and_writes(meter.tallies()));
     if (traffic.requests == 0 && !limiter.brake.is_on()) continue;
     images.push_back({file.inode_number(), limiter.tenant, traffic.requests, traffic.bytes,
                       traffic.time, &limiter.brake});

@@ -17,6 +17,7 @@ class ImageShares {
   void stop();   // lets every image go
 
  private:
+  bool glance(Duration elapsed);
   void look(Duration elapsed);
 
   Host& host_;

@@ -86,18 +86,4 @@ Duration Limiter::next_wait(Debt debt, Instant now) const {
   return std::min(is_paid ? brake.next_wait(debt.place, now) : debt.paid_at - now, longest_wait);
 }
 
-void Limiter::leave_out(Traffic traffic) {
-  accounted_.requests += traffic.requests;
-  accounted_.bytes += traffic.bytes;
-  accounted_.time += traffic.time;
-}
-
-// A failed request's bytes are not metered.
-Limiter::Traffic Limiter::take_guests_traffic(Traffic metered) {
-  const Traffic before = std::exchange(accounted_, metered);
-  return {metered.requests - std::min(before.requests, metered.requests),
-          metered.bytes - std::min(before.bytes, metered.bytes),
-          std::max(metered.time - before.time, 0ns)};
-}
-
 }  // namespace atsfs

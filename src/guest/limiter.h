@@ -58,18 +58,11 @@ class Limiter {
   Charges take_charges(Instant now);  // since the last call
 
   // The rest is the core's, but for the Brake.
-  struct Traffic {
-    uint64_t requests = 0, bytes = 0;
-    Duration time{};
-  };
-  // The image's meter counts these too: a chore's request, and a wait for a debt.
-  void leave_out(Traffic traffic);
-  // What `metered` has gained since the last call, without those.
-  Traffic take_guests_traffic(Traffic metered);
-
+  GuestsTraffic traffic;
   Brake brake;
   Tenant tenant;
-  Duration time_held{};  // in all
+  Duration time_held{};     // in all
+  Duration time_delayed{};  // by all reads and writes that have waited on the core
 
  private:
   Instant paid_at() const { return std::max({requests_paid_at_, bytes_paid_at_, total_paid_at_}); }
@@ -85,7 +78,6 @@ class Limiter {
   Instant requests_paid_at_ = Instant::min(), bytes_paid_at_ = Instant::min();
   Instant counted_until_;
   Duration time_in_debt_{};
-  Traffic accounted_;
 };
 
 }  // namespace atsfs

@@ -68,6 +68,7 @@ class Handle {
   void recall_shortcut();
   // Says which thread the next request has come from, so that its session may carry the data.
   void set_thread(ThreadId thread);
+  void set_piece_bytes(uint64_t bytes);  // for the next request too: see BlockIo
 
   // Any offset, length and alignment. A read is short only at the end of the file.
   Task<Result<uint64_t>> read(uint64_t offset, Buffers into);

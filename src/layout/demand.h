@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "base/files.h"
 #include "layout/codec.h"
 
 namespace atsfs {
@@ -49,13 +50,17 @@ struct Demand {
   Fixed chore_window;           // that it proposes for each host; 0 if its chores need none
   std::vector<BusyTenant> tenants;
   std::vector<LimitUse> limits;
+  uint16_t question = 0;  // `atsfs why` runs there: see question_about()
 
   bool operator==(const Demand&) const = default;
   static void fields(auto& codec, auto& self) {
     codec(self.policy_changes, self.has_guests, self.top_rate, self.level, self.weight,
-          self.chore_window, self.tenants, self.limits);
+          self.chore_window, self.tenants, self.limits, self.question);
   }
 };
+
+// Never 0. Several files share one, which costs only an answer that nobody reads.
+inline uint16_t question_about(FileIndex file) { return uint16_t(file.value % UINT16_MAX + 1); }
 
 std::vector<uint8_t> encode_demand(const Demand& demand);
 Demand decode_demand(std::span<const uint8_t> advice);  // of any bytes

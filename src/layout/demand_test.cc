@@ -15,7 +15,8 @@ Demand fullest_demand() {
           Fixed::of(3),
           Fixed::of(1e-9),
           std::vector<BusyTenant>(max_tenants_in_a_demand, {4, 5}),
-          std::vector<LimitUse>(max_tenants_in_a_demand, {6, 7, whole_limit})};
+          std::vector<LimitUse>(max_tenants_in_a_demand, {6, 7, whole_limit}),
+          UINT16_MAX};
 }
 
 TEST(Demand, TheFullestLeavesTheFullestSlotRoomForSixteenRegions) {

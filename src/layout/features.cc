@@ -23,6 +23,8 @@ std::string name_of(Feature feature) {
       return "lone_pages";
     case Feature::advice:
       return "advice";
+    case Feature::diagnoses:
+      return "diagnoses";
     default:
       return fmt::format("feature_{}", uint8_t(feature));
   }
@@ -34,7 +36,8 @@ void play_a_newer_version() { plays_newer = true; }
 
 Features Features::released() {
   return of_the_format() | of(Feature::dated_sizes) | of(Feature::merging_down) |
-         of(Feature::leaf_use) | of(Feature::lone_pages) | of(Feature::advice);
+         of(Feature::leaf_use) | of(Feature::lone_pages) | of(Feature::advice) |
+         of(Feature::diagnoses);
 }
 
 Features Features::of_this_program() {

@@ -20,6 +20,7 @@ enum class Feature : uint8_t {
   leaf_use = 23,      // a file says which of its wide leaves are empty
   lone_pages = 25,    // a journal goes on past a page of which one copy cannot be written
   advice = 26,        // a slot tells what its host wants of the array, and of changes of limits
+  diagnoses = 27,     // a status page tells of a slow array, and answers `atsfs why`
   for_tests = 31,     // adds nothing, and only a build with test hooks can know it
 };
 

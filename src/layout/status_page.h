@@ -13,6 +13,7 @@ namespace atsfs {
 
 inline constexpr Sector file_count_address{1656}, status_page_table{1664};
 inline constexpr size_t images_on_a_page = 8;
+inline constexpr size_t images_beside_a_diagnosis = 5, max_path_name_bytes = 80;
 inline constexpr int beats_between_pages = 5;  // of a busy host
 inline constexpr size_t damaged_files_in_a_count = 16;
 
@@ -49,6 +50,38 @@ struct ImageStatus {
   }
 };
 
+// The path that had most errors, or else is avoided, or else was slowest.
+struct PathNote {
+  std::string name{};
+  bool is_avoided = false;
+  uint32_t microseconds = 0, others_microseconds = 0;  // of small commands; 0 if there were none
+  uint32_t busy = 0, failed = 0;
+
+  bool operator==(const PathNote&) const = default;
+  static void fields(auto& codec, auto& self) {
+    codec(self.name, self.is_avoided, self.microseconds, self.others_microseconds, self.busy,
+          self.failed);
+  }
+};
+
+// Where the mean time of one image's reads and writes has lately gone.
+struct Diagnosis {
+  FileId file;
+  uint32_t requests = 0, milliseconds = 0;
+  uint32_t limit_microseconds = 0, share_microseconds = 0;
+  uint32_t own_microseconds = 0, array_microseconds = 0;
+  bool is_wait_whole = true;  // else those two waits are only at the head of the guest's queue
+  uint8_t percent_at_limit = 0, percent_held = 0;  // of the time
+  PathNote worst_path{};
+
+  bool operator==(const Diagnosis&) const = default;
+  static void fields(auto& codec, auto& self) {
+    codec(self.file, self.requests, self.milliseconds, self.limit_microseconds,
+          self.share_microseconds, self.own_microseconds, self.array_microseconds,
+          self.is_wait_whole, self.percent_at_limit, self.percent_held, self.worst_path);
+  }
+};
+
 // It is written only when it has news, so an idle host that is well may have none.
 struct StatusPage {
   static constexpr Magic magic{'S', 'T', 'A', 'T'};
@@ -60,11 +93,14 @@ struct StatusPage {
   uint16_t paths_down = 0, stopped_guests = 0, waiting_images = 0;
   Rates traffic;
   std::vector<ImageStatus> images;  // some that are in trouble, and then the busiest
+  // With Feature::diagnoses.
+  uint16_t slow_array_milliseconds = 0;  // what small commands take, if that is far too long
+  std::vector<Diagnosis> diagnoses{};    // one at most, while some host asks
 
   bool operator==(const StatusPage&) const = default;
   static void fields(auto& codec, auto& self) {
     codec(self.host, self.time, self.paths_down, self.stopped_guests, self.waiting_images,
-          self.traffic, self.images);
+          self.traffic, self.images, self.slow_array_milliseconds, self.diagnoses);
   }
   bool is_valid(const Geometry& geometry) const {
     return std::ranges::all_of(

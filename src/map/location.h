@@ -14,6 +14,9 @@ enum class Intent { read, write };
 // Stands for the pages of one first write: see versioned_io.h. 0 is none.
 using Reservation = Number<struct ReservationTag, uint64_t>;
 
+// Stands for an Origin in the OriginCache. 0 is none.
+using CachedOrigin = Number<struct CachedOriginTag, uint64_t>;
+
 struct Location {
   enum class Kind {
     block,       // it goes to `block`
@@ -35,8 +38,10 @@ struct Location {
   Plane plane{};              // of a discarded block
   Reservation reservation{};  // for a worker's first write, which the core must then finish
   Buffers promised{};         // what that must send, if it has been promised
+  CachedOrigin origin{};      // whose `block` a read should take through the OriginCache
 
   bool is_block() const { return kind == Kind::block; }
+  bool is_cached() const { return origin != CachedOrigin{}; }
   bool lacks_pages() const { return kind == Kind::lacks_pages; }
   bool needs_version() const { return kind == Kind::needs_version; }
   bool needs_no_space() const { return is_block() || lacks_pages(); }

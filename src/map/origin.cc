@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "lease/file_records.h"
 #include "map/content.h"
+#include "map/origin_cache.h"
 
 namespace atsfs {
 namespace {
@@ -15,6 +16,18 @@ uint64_t end_of(LogicalBlock logical, PageRun pages) {
   return offset_of(logical) + pages.end * page_bytes;
 }
 
+Task<> keep_expiring(HostSession& session, std::shared_ptr<OriginCache> cache) {
+  while (co_await session.sleep(OriginCache::kept_for / 4)) cache->expire(session.runtime().now());
+}
+
+OriginCache& cache_of(ImageContext& context) {
+  if (!context.origin_cache) {
+    context.origin_cache = std::make_shared<OriginCache>();
+    context.session.background().spawn(keep_expiring(context.session, context.origin_cache));
+  }
+  return *context.origin_cache;
+}
+
 }  // namespace
 
 std::shared_ptr<Origin> Origin::shared(ImageContext& context, CloneOrigin id) {
@@ -25,9 +38,15 @@ std::shared_ptr<Origin> Origin::shared(ImageContext& context, CloneOrigin id) {
 }
 
 Origin::Origin(ImageContext& context, CloneOrigin id)
-    : context_(context), id_(id), opening_(context.session.runtime()) {}
+    : context_(context),
+      id_(id),
+      in_cache_(cache_of(context).add_origin()),
+      opening_(context.session.runtime()) {}
 
-Origin::~Origin() { context_.origins.erase({id_.file, id_.epoch}); }
+Origin::~Origin() {
+  context_.origins.erase({id_.file, id_.epoch});
+  context_.origin_cache->forget(in_cache_);
+}
 
 Task<Status> Origin::read_root_and_index(Lane lane) {
   const Result<FileRecords> records = co_await read_file(context_.session, id_.file);
@@ -95,7 +114,12 @@ Location Origin::locate(ThreadId thread, LogicalBlock logical, PageRun pages) {
   if (!is_open()) return {Location::Kind::needs_core};
   if (logical >= end_) return {Location::Kind::hole};
   if (end_of(logical, pages) > size_) return {Location::Kind::scattered};
-  return map_->locate_for(sight_, thread, logical, pages);
+  Location found = map_->locate_for(sight_, thread, logical, pages);
+  // A lone clone's guest has a cache of its own. An origin's origin may be shared more widely.
+  if (found.is_block() && !found.is_cached() &&
+      pages.end - pages.first >= OriginCache::least_pages && weak_from_this().use_count() > 1)
+    found.origin = in_cache_;
+  return found;
 }
 
 std::optional<std::vector<PageSource>> Origin::sources(ThreadId thread, LogicalBlock logical,

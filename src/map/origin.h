@@ -12,7 +12,7 @@
 
 namespace atsfs {
 
-class Origin {
+class Origin : public std::enable_shared_from_this<Origin> {
  public:
   // No I/O.
   static std::shared_ptr<Origin> shared(ImageContext& context, CloneOrigin id);
@@ -47,6 +47,7 @@ class Origin {
 
   ImageContext& context_;
   const CloneOrigin id_;
+  const CachedOrigin in_cache_;
   Semaphore opening_;
   // These do not change once it is open.
   std::unique_ptr<JournalledMap> map_;

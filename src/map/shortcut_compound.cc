@@ -1,4 +1,6 @@
-// The requests of a Shortcut that cross the end of a block, or read from several versions.
+// The requests of a Shortcut that cross the end of a block, or read from several versions or
+// through the OriginCache.
+#include "map/origin_cache.h"
 #include "map/scattered_read.h"
 #include "map/shortcut_piece.h"
 
@@ -41,7 +43,13 @@ Task<> Shortcut::read_piece(Seat& seat, uint64_t offset, Buffers into, Served& s
       map.locate(seat.worker, Intent::read, block_at(offset), offset + length, pages);
   if (source.is_hole() || source.is_discarded()) co_return fill_with_zeros(into);
   if (source.is_block()) {
-    if (co_await read_run(seat, source.block, offset, into, has_asked)) co_return;
+    auto read = [&](uint64_t at, Buffers part) {
+      return read_run(seat, source.block, at, part, has_asked);
+    };
+    auto reading = source.is_cached()
+                       ? context_.origin_cache->read(seat.here, source.origin, offset, into, read)
+                       : read(offset, into);
+    if (co_await reading) co_return;
   }
   if (source.kind == Location::Kind::scattered) {
     auto read = [&](Block block, uint64_t at, Buffers part) {

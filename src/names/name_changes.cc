@@ -100,6 +100,7 @@ Task<Status> NameChanges::repeat(Try try_once) {
     if (tried == Tried::done) {
       for (FileId directory : attempt.changed_directories)
         notes.spawn(note_change(attempt.look, directory));
+      if (attempt.deletion) notes.spawn(log_deletion(context_, *attempt.deletion));
     }
     // A commit stands even if these fail. They are finished in the background.
     for (; !attempt.locked.empty(); attempt.locked.pop_back()) {
@@ -223,6 +224,7 @@ NameChanges::Outcome NameChanges::try_move(Attempt& attempt, const Move& move) {
   locks_.note_commit(to, {move.file, std::move(inode)});
   // While the name is still locked, or an unlink on this host could come first.
   if (!move.from) images_.get(move.file)->lease_holder().set_linked(true);
+  if (attempt.deletion) attempt.deletion->is_replaced = true;
   if (outgoing) outgoing->image().lease_holder().set_linked(false);
   attempt.changed_directories.push_back(move.directory);
   co_return Tried::done;
@@ -302,6 +304,8 @@ Task<Result<bool>> NameChanges::hold_outgoing(Attempt& attempt, const Named& nam
     status = co_await keep_snapshots_away(context_, *attempt.outgoing);
   if (failed_with(status, Code::stale)) co_return false;
   CO_TRY(status);
+  if (kind == FileKind::regular)
+    attempt.deletion = {named.id, named.inode.parent, named.inode.name, outgoing.size(), caller};
   co_return true;
 }
 

@@ -11,6 +11,7 @@
 #include "base/caller.h"
 #include "claim/commit_note.h"
 #include "image/images.h"
+#include "names/deletion_log.h"
 #include "names/tree_rules.h"
 
 namespace atsfs {
@@ -56,6 +57,7 @@ class NameChanges {
     InodeRecord* committed = nullptr;
     std::vector<Name> locked;
     std::unique_ptr<Handle> outgoing;  // holds the lease of the file that is to lose its name
+    std::optional<Deletion> deletion{};
     std::vector<FileId> changed_directories;
     std::optional<FileId> directory_in_removal;  // which the next attempt must wait for
   };

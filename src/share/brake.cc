@@ -36,13 +36,14 @@ void HostLine::advance(Instant now) {
   if (now > advanced_at_) front_ += speed() * in_seconds(now - std::exchange(advanced_at_, now));
 }
 
-void Brake::set(HostLine& line, double part_of_the_line) {
+void Brake::set(HostLine& line, double part_of_the_line, uint64_t piece_bytes) {
   if (!line_) line_ = &line;
   ATSFS_ASSERT(line_ == &line);
   std::scoped_lock lock(line_->mutex_);
   ATSFS_ASSERT(part_of_the_line > 0 && line_->window_ > 0);
   if (!is_on_.exchange(true)) latency_ = line_->latency_, use_ = 0;
   part_ = part_of_the_line;
+  piece_bytes_ = piece_bytes;
 }
 
 // Answers that are far quicker than the others have not come from the array, and cost less.
@@ -60,7 +61,10 @@ LinePlace Brake::charge(Instant now, uint64_t bytes) {
   // With a turn to spare, or images that began together would stay together.
   const double turn = std::min(cost / (part_ * slack_of_a_part), longest_turn_of_an_image * speed);
   earliest_ = std::max(earliest_, line.front_ - turn - burst_of_an_image * speed) + turn;
-  return last_place_ = std::max(earliest_, line.end_);
+  const LinePlace place = std::max(earliest_, line.end_);
+  const double wait = std::max(place - std::max(last_place_, line.front_), 0.0) / speed;
+  time_in_line_ = time_in_line_.load() + from_seconds(wait);
+  return last_place_ = place;
 }
 
 LinePlace Brake::last_place() const {
@@ -80,8 +84,10 @@ Duration Brake::next_wait(LinePlace place, Instant now) const {
 }
 
 // An answer counts for more if it is the first for a while.
-void Brake::note_answer(Duration took) {
+void Brake::note_answer(Duration took, uint64_t bytes) {
   if (!is_on()) return;
+  if (const uint64_t piece = piece_bytes(); piece > 0 && bytes > piece)
+    took /= int64_t(divide_up(std::min(bytes, MiB), piece));  // its blocks go side by side
   HostLine& line = *line_;
   std::scoped_lock lock(line.mutex_);
   const double seconds =

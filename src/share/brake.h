@@ -36,23 +36,32 @@ class Brake {
  public:
   bool is_on() const { return is_on_.load(std::memory_order_acquire); }
   // These two and take_use() are for one thread. The line is always the same, and outlives this.
-  void set(HostLine& line, double part_of_the_line);
-  void release() { is_on_ = false; }
+  void set(HostLine& line, double part_of_the_line, uint64_t piece_bytes);
+  void release() { is_on_ = false, piece_bytes_ = 0; }
+
+  // Other hosts' guests wait behind a whole command. So a longer request should go as one command
+  // of this size after another. 0 is no bound.
+  uint64_t piece_bytes() const { return piece_bytes_.load(std::memory_order_relaxed); }
+  bool cuts(uint64_t bytes) const { return piece_bytes() > 0 && bytes > piece_bytes(); }
 
   // Returns the place of the request after this one.
   LinePlace charge(Instant now, uint64_t bytes);
   LinePlace last_place() const;
   // Until it is worth asking again. Zero once that place has come, or the image is released.
   Duration next_wait(LinePlace place, Instant now) const;
-  void note_answer(Duration took);
+  void note_answer(Duration took, uint64_t bytes);
   // Cost times seconds in flight, since the last call.
   double take_use();
+  // For how long, in all, its next request has had to wait.
+  Duration time_in_line() const { return time_in_line_; }
 
  private:
   double load() const;
 
   HostLine* line_ = nullptr;
   std::atomic<bool> is_on_ = false;
+  std::atomic<uint64_t> piece_bytes_ = 0;
+  std::atomic<Duration> time_in_line_{};
   double part_ = 1, latency_ = 0, use_ = 0;
   LinePlace earliest_ = -1e18, last_place_ = 0;
 };

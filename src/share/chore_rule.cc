@@ -47,10 +47,7 @@ void ChoreRule::look(Look look, const FleetDemand& fleet, const Gauge& gauge) {
   recent_window_ = smoothed_ratio(recent_window_, std::min(window(fleet), most));
   if (!look.has_probed || gauge.delay() == 0) return;
   const double target = has_guests_ ? gauge.chores_target() : gauge.guests_target();
-  // Near the target a steeper rule would swing. But with no queue at all, nothing says how far off
-  // that is.
-  const double emptiness = 1 - 3 * (gauge.delay() - gauge.usual()) / (target - gauge.usual());
-  const double rise = target / gauge.delay() + std::max(emptiness, 0.0);
+  const double rise = target / gauge.delay() + gauge.emptiness(target);
   proposal_ = recent_window_ * std::min(rise, steepest_rise);
 }
 

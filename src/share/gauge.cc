@@ -25,15 +25,22 @@ void Gauge::note_heartbeat(Duration took, bool is_calm) {
   if (is_calm && usual_ <= least_) least_ *= rise_in_a_calm_beat;
   usual_ *= fade_in_a_beat;
   note_time(seconds_of(took));
-  if (!std::exchange(has_probed_since_beat_, false)) forget_delay();
+  if (!std::exchange(has_probed_since_beat_, false))
+    forget_delay(), slow_probes_ = 0, last_probe_ = 0;
 }
 
 void Gauge::note_probe(Duration took) {
   last_probe_ = seconds_of(took);
   sum_ += last_probe_;
   ++probes_;
-  slow_probes_ = least_ > 0 && last_probe_ > guests_target() ? slow_probes_ + 1 : 0;
+  slow_probes_ = least_ > 0 && last_probe_ > congestion() ? slow_probes_ + 1 : 0;
   has_probed_since_beat_ = true;
+}
+
+void Gauge::note_unanswered(Duration since_it_was_sent) {
+  if (least_ == 0 || seconds_of(since_it_was_sent) <= congestion()) return;
+  last_probe_ = std::max(last_probe_, seconds_of(since_it_was_sent));
+  slow_probes_ = std::max(slow_probes_, 1U);
 }
 
 bool Gauge::settle() {
@@ -44,6 +51,10 @@ bool Gauge::settle() {
   return true;
 }
 
-void Gauge::forget_delay() { delay_ = sum_ = 0, probes_ = slow_probes_ = 0; }
+void Gauge::forget_delay() { delay_ = sum_ = 0, probes_ = 0; }
+
+double Gauge::emptiness(double target) const {
+  return std::max(1 - 3 * (delay_ - usual_) / (target - usual_), 0.0);
+}
 
 }  // namespace atsfs

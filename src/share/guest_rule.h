@@ -18,6 +18,7 @@
 #include "share/brake.h"
 #include "share/fleet.h"
 #include "share/gauge.h"
+#include "share/io_totals.h"
 
 namespace atsfs {
 
@@ -40,12 +41,15 @@ class GuestRule {
  public:
   static constexpr double least_host_rate = 500;
 
+  // Of all the host's images. True if they should be looked at now.
+  bool glance(Instant now, Duration elapsed, IoTotals traffic, const Gauge& gauge);
+
   struct Look {
     Instant now;
     Duration elapsed;
     HostLine& line;
     bool has_probed;  // the gauge has news
-    bool has_heard;   // the slots were read after this host came to suspect a flood
+    bool has_heard;   // the slots were read well after this host came to suspect a flood
   };
   void look(Look look, std::span<const ImageUse> images, const FleetDemand& fleet, Gauge& gauge);
 
@@ -67,19 +71,22 @@ class GuestRule {
   };
 
   void measure(Look look, std::span<const ImageUse> images, double slow_answer);
-  void weigh(std::span<const ImageUse> images, const FleetDemand& fleet);
+  void weigh(Instant now, std::span<const ImageUse> images, const FleetDemand& fleet);
   void admit(Look look, const FleetDemand& fleet, Gauge& gauge);
   void propose(Instant now, const FleetDemand& fleet, Gauge& gauge);
   void apply(Look look, std::span<const ImageUse> images, const FleetDemand& fleet, double target);
+  uint64_t piece_bytes(const Flow& flow, const FleetDemand& fleet) const;
+  bool is_heavy() const;
   double level_with(const FleetDemand& fleet) const;
 
   std::map<uint64_t, Flow> flows_;
   std::map<uint16_t, uint32_t> busy_images_;  // by tenant
   double host_rate_ = 0, top_rate_ = 0;
-  double lasting_host_rate_ = 0;  // which a burst of answers hardly moves
+  double surge_ = 1;   // the host's latest rate, to its average
+  double excess_ = 0;  // the cost that it has lately had beyond `least_host_rate`
   double weight_ = 0, proposal_ = 0, level_ = 0, recent_level_ = 0;
   bool suspects_ = false;
-  Instant draining_until_ = Instant::min();
+  Instant admitted_at_ = Instant::min(), draining_until_ = Instant::min();
   Anchor anchor_;
 };
 

@@ -6,8 +6,10 @@ namespace atsfs {
 namespace {
 
 constexpr Duration guests_are_remembered_for = 5s;
-// What the slots say is news for so long. A host asks for them, or beats early, no more often.
-constexpr Duration news_lasts = 1s;
+// What the slots say is news for so long. When a flood begins a host reads them far more often,
+// for that long, and gives the others a while to say that they flood too.
+constexpr Duration news_lasts = 1s, pause_between_readings = 100ms, time_to_be_warned = 300ms;
+constexpr Duration pause_after_a_slow_probe = 10ms;
 constexpr double probes_of_all_hosts = 256, least_probe_rate = 5, most_probe_rate = 80;
 constexpr double probe_rate_on_suspicion = 25;
 constexpr int beats_to_hear_mute_peers = 3;
@@ -20,6 +22,7 @@ Scheduler::Scheduler(Commons& commons)
       pace_(commons, [this] { begin_chores(); }),
       chores_begun_(runtime_),
       probes_wanted_(runtime_),
+      news_wanted_(runtime_),
       never_(runtime_) {}
 
 bool Scheduler::has_guests() const {
@@ -37,6 +40,12 @@ void Scheduler::publish() {
 void Scheduler::announce_a_change_of_policy() {
   ++demand_.policy_changes;
   publish();
+}
+
+void Scheduler::ask_about(uint16_t question) {
+  if (std::exchange(demand_.question, question) == question) return;
+  publish();
+  if (question != 0) commons_.beat_soon();
 }
 
 void Scheduler::tell_of_limits(std::vector<LimitUse> uses) {
@@ -64,10 +73,31 @@ uint64_t Scheduler::settle_gauge() {
   return readings_;
 }
 
+// No flood is held for guests that nobody has heard of.
+void Scheduler::note_guests() {
+  const bool are_new = !has_guests();
+  guests_seen_at_ = runtime_.now();
+  if (!are_new) return;
+  publish();
+  if (const FleetDemand fleet = commons_.fleet(); fleet.hosts > 0 && fleet.guest_hosts < 2)
+    commons_.beat_soon();
+}
+
+bool Scheduler::glance_at_guests(Duration elapsed, IoTotals traffic) {
+  const Instant now = runtime_.now();
+  if (traffic.requests > 0) note_guests();
+  if (!guests_.glance(now, elapsed, traffic, gauge_)) return false;
+  if (now >= std::exchange(alerted_at_, now) + news_lasts && now >= onset_at_ + 5 * news_lasts) {
+    onset_at_ = now;
+    news_wanted_.notify_all();
+  }
+  return now < onset_at_ + 2 * news_lasts || guests_.is_holding();
+}
+
 void Scheduler::look_at_guests(Duration elapsed, std::span<const ImageUse> images, HostLine& line) {
   const Instant now = runtime_.now();
   if (!images.empty()) {
-    guests_seen_at_ = now;
+    note_guests();
   } else if (!guests_seen_at_) {
     guests_seen_at_ = now - guests_are_remembered_for;
   }
@@ -75,8 +105,12 @@ void Scheduler::look_at_guests(Duration elapsed, std::span<const ImageUse> image
   const bool has_probed = std::exchange(reading_of_guests_, reading) != reading;
   const bool was_holding = guests_.is_holding();
   const FleetDemand fleet = images.empty() ? FleetDemand{} : commons_.fleet();
-  guests_.look({now, elapsed, line, has_probed && gauge_.delay() > 0, now < heard_at_ + news_lasts},
-               images, fleet, gauge_);
+  if (probe_sent_at_) gauge_.note_unanswered(now - *probe_sent_at_);
+  const bool has_heard =
+      now < heard_at_ + news_lasts && heard_at_ >= warned_at_ + time_to_be_warned;
+  guests_.look({now, elapsed, line, has_probed && gauge_.delay() > 0, has_heard}, images, fleet,
+               gauge_);
+  if (wants_news()) news_wanted_.notify_all();
   publish();
   // Those who only suffer from a flood must not take themselves for the busiest.
   const bool is_news = guests_.is_holding()
@@ -141,6 +175,9 @@ bool Scheduler::wants_probes() const {
 
 // At random, or they could fall into step with this host's own requests.
 Duration Scheduler::pause_between_probes() {
+  if (!guests_.is_holding() && guests_.suspects_a_flood() && gauge_.is_last_probe_slow() &&
+      !gauge_.is_congested())
+    return pause_after_a_slow_probe;
   const double rate =
       guests_.suspects_a_flood() && !guests_.is_holding()
           ? probe_rate_on_suspicion
@@ -152,16 +189,30 @@ Task<> Scheduler::keep_probing() {
   for (;;) {
     if (!wants_probes() && !co_await commons_.wait(probes_wanted_, std::nullopt)) co_return;
     const Instant sent = runtime_.now();
+    probe_sent_at_ = sent;
     const Status status = co_await commons_.probe();
+    probe_sent_at_.reset();
     const Duration took = runtime_.now() - sent;
     if (status) gauge_.note_probe(took);
-    if (guests_.suspects_a_flood() && !guests_.is_holding() && gauge_.is_congested() &&
-        runtime_.now() >= heard_at_ + news_lasts) {
-      co_await commons_.read_slots();
-      heard_at_ = runtime_.now();
-    }
     const Duration pause = status ? pause_between_probes() - took : commons_.beat_interval();
     if (!co_await commons_.wait(never_, std::max(pause, 0ns))) co_return;
+  }
+}
+
+bool Scheduler::wants_news() const {
+  const Instant now = runtime_.now();
+  const bool is_in_doubt = guests_.suspects_a_flood() && !guests_.is_holding() &&
+                           gauge_.is_congested() && now >= heard_at_ + news_lasts;
+  return is_in_doubt || now < onset_at_ + news_lasts;
+}
+
+Task<> Scheduler::keep_listening() {
+  for (;;) {
+    if (!wants_news() && !co_await commons_.wait(news_wanted_, std::nullopt)) co_return;
+    const Instant asked = runtime_.now();
+    if (commons_.fleet().hosts > 0) co_await commons_.read_slots();
+    heard_at_ = asked;
+    if (!co_await commons_.wait(never_, pause_between_readings)) co_return;
   }
 }
 

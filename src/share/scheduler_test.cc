@@ -47,12 +47,20 @@ class SchedulerTest : public testing::TestWithParam<Setting> {
   // This calm has no noise, so its ratios are far stricter than those of real processes.
   void expect_quiet_guests_fast(Duration span, double least_utilisation, double more_ms) {
     const ModelFleet::Figures now = fleet_.measure(span);
-    RecordProperty(fmt::format("at_{}s", fleet_.world.elapsed() / 1s),
+    RecordProperty(fmt::format("at_{}ms", fleet_.world.elapsed() / 1ms),
                    fmt::format("p99 {:.1f} ms, calm {:.1f} ms, array {:.0f}%", now.p99_ms,
                                calm_p99_ms_, 100 * now.utilisation));
     EXPECT_LE(now.p99_ms, 2 * calm_p99_ms_ + more_ms);
     EXPECT_GE(now.utilisation, least_utilisation);
     EXPECT_EQ(std::ranges::count(fleet_.quiet, true, &ModelImage::was_ever_held), 0);
+  }
+
+  // Takes half a second.
+  void record_the_onset() {
+    std::string p99s;
+    for (int tenth = 0; tenth < 5; ++tenth)
+      p99s += fmt::format("{:.1f} ", fleet_.measure(100ms).p99_ms);
+    RecordProperty(fmt::format("until_{}ms", fleet_.world.elapsed() / 1ms), p99s);
   }
 
   std::vector<double> rates_over(Duration span, const std::vector<ModelImage*>& images) {
@@ -90,6 +98,32 @@ TEST_P(SchedulerTest, LargeFloodsLeaveQuietGuestsFast) {
   flood_from_a_sixth(MiB, 2, true);
   fleet_.world.run_for(2s);
   expect_quiet_guests_fast(6s, 0.7, 7);
+}
+
+TEST_P(SchedulerTest, ASmallFloodIsHeldWithinHalfASecond) {
+  start_quiet_guests(sixth_);
+  flood_from_a_sixth(4 * KiB, 32, false);
+  record_the_onset();
+  expect_quiet_guests_fast(500ms, 0.5, 4);
+}
+
+TEST_P(SchedulerTest, ALargeFloodIsHeldWithinASecond) {
+  start_quiet_guests(sixth_);
+  flood_from_a_sixth(MiB, 2, true);
+  record_the_onset();
+  record_the_onset();
+  expect_quiet_guests_fast(1s, 0.5, 4);
+}
+
+// Neither has been in any slot yet.
+TEST_P(SchedulerTest, GuestsThatBeginWithAFloodAreHeardOf) {
+  fleet_.world.run_for(8s);
+  calm_p99_ms_ = 1.4 * in_seconds(GetParam().latency) * 1e3;
+  fleet_.add_quiet_guests(sixth_);
+  floods_.push_back(&fleet_.hosts[0].add_flood(4 * KiB, 40 * GetParam().hosts, false));
+  record_the_onset();
+  record_the_onset();
+  expect_quiet_guests_fast(1s, 0.5, 4);
 }
 
 TEST_P(SchedulerTest, BackupsOnAllHostsTakeWhatGuestsLeave) {

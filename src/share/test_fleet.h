@@ -74,6 +74,7 @@ class ModelHost final : public Commons {
     tasks_.spawn(look());
     tasks_.spawn(scheduler.watch_chores());
     tasks_.spawn(scheduler.keep_probing());
+    tasks_.spawn(scheduler.keep_listening());
   }
 
   // Its requests come whether or not earlier ones have been answered.
@@ -154,8 +155,12 @@ class ModelHost final : public Commons {
 
   Task<> look() {
     co_await clock.sleep(1ms * int64_t(clock.random() % 200));
-    for (Instant last = clock.now(); !is_stopping_; last = clock.now()) {
-      co_await clock.sleep(look_interval);
+    for (Instant last = clock.now(); !is_stopping_;) {
+      const Instant glanced_at = clock.now();
+      co_await clock.sleep(glance_interval);
+      const bool is_urgent =
+          scheduler.glance_at_guests(clock.now() - glanced_at, std::exchange(traffic_, {}));
+      if (!is_urgent && clock.now() < last + look_interval) continue;
       std::vector<ImageUse> uses;
       for (uint64_t number = 0; ModelImage & image : images) {
         ImageUse use = std::exchange(image.use, {});
@@ -163,7 +168,7 @@ class ModelHost final : public Commons {
         image.was_ever_held |= image.brake.is_on();
         if (use.requests > 0 || image.brake.is_on()) uses.push_back(use);
       }
-      scheduler.look_at_guests(clock.now() - last, uses, line_);
+      scheduler.look_at_guests(clock.now() - std::exchange(last, clock.now()), uses, line_);
     }
   }
 
@@ -180,10 +185,13 @@ class ModelHost final : public Commons {
   Task<> request(ModelImage& image, Semaphore& line, uint64_t bytes, bool writes) {
     co_await take_turn(image, line, bytes);
     const Instant began = clock.now();
-    co_await array_.command(clock, bytes, writes);
+    const uint64_t piece = image.brake.cuts(bytes) ? image.brake.piece_bytes() : bytes;
+    for (uint64_t done = 0; done < bytes; done += piece)
+      co_await array_.command(clock, piece, writes);
+    ++traffic_.requests, traffic_.bytes += bytes, traffic_.time += clock.now() - began;
     ++image.requests, ++image.use.requests;
     image.use.bytes += bytes, image.use.time += clock.now() - began;
-    if (image.brake.is_on()) image.brake.note_answer(clock.now() - began);
+    if (image.brake.is_on()) image.brake.note_answer(clock.now() - began, bytes);
   }
 
   Task<> timed_request(ModelImage& image, Semaphore& line, std::vector<Duration>& latencies) {
@@ -222,6 +230,7 @@ class ModelHost final : public Commons {
   std::vector<uint8_t> draft_;
   FleetDemand fleet_;
   HostLine line_;
+  IoTotals traffic_;
   std::deque<Semaphore> lines_;
   std::list<Signal*> waits_;
   bool is_stopping_ = false;

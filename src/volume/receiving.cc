@@ -6,6 +6,7 @@
 #include "map/draft.h"
 #include "map/headroom.h"
 #include "map/snapshots.h"
+#include "share/scheduler.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {
@@ -61,8 +62,8 @@ bool may_write(const User& user) {
 
 class Receiver {
  public:
-  Receiver(const ReceiveOrder& order, Handle& image, Handle* spool)
-      : order_(order), handle_(image), spool_(spool) {}
+  Receiver(const ReceiveOrder& order, Handle& image, Handle* spool, ChorePace& pace)
+      : order_(order), handle_(image), spool_(spool), pace_(pace) {}
 
   Task<Status> run() {
     CO_ASSIGN(const SnapshotTable table,
@@ -184,7 +185,8 @@ class Receiver {
       CO_ASSIGN(const StreamRecord record, decoder.next(data));
       if (record.kind == StreamRecord::Kind::end) break;
       if (record.kind == StreamRecord::Kind::data) {
-        writes.spawn(write(draft, record.offset, std::move(data)));
+        CO_ASSIGN(ChorePace::Step step, co_await begin_step(data.size()));
+        writes.spawn(write(draft, record.offset, std::move(data), std::move(step)));
       } else {
         CO_TRY(co_await draft.zero(record.offset, record.offset + record.length));
       }
@@ -193,14 +195,24 @@ class Receiver {
     co_return ok();
   }
 
-  Task<> write(Draft& draft, uint64_t offset, Bytes data) {
+  // It pays for the read of the spool too.
+  Task<Result<ChorePace::Step>> begin_step(uint64_t bytes) {
+    const uint64_t piece_bytes = pace_.piece_bytes();
+    handle_.set_piece_bytes(piece_bytes);
+    spool_->set_piece_bytes(piece_bytes);
+    return pace_.begin_step(2 * std::min(bytes, piece_bytes));
+  }
+
+  Task<> write(Draft& draft, uint64_t offset, Bytes data, ChorePace::Step step) {
     const Status status = co_await draft.write(offset, std::move(data));
+    step.reset();
     if (written_) written_ = status;
   }
 
   const ReceiveOrder& order_;
   Handle& handle_;
   Handle* const spool_;  // null if it has gone
+  ChorePace& pace_;
   Image& image_ = handle_.image();
   ImageContext& context_ = image_.context();
   Status written_;
@@ -218,7 +230,7 @@ Task<Status> receive_stream(Volume& volume, ReceiveOrder order) {
   const Result<std::unique_ptr<Handle>> spool = co_await volume.open(order.spool);
   Status status = spool || failed_with(spool, Code::stale) ? ok() : fail(spool.error());
   if (status) {
-    Receiver receiver(order, *image, spool ? spool->get() : nullptr);
+    Receiver receiver(order, *image, spool ? spool->get() : nullptr, volume.scheduler().chores());
     status = co_await receiver.run();
   }
   // What a close cannot release is released in the background.

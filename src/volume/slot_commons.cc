@@ -13,6 +13,7 @@ void SlotCommons::start(Scheduler& scheduler) {
   session_.background().spawn(pass_on_heartbeats(scheduler));
   session_.background().spawn(scheduler.watch_chores());
   session_.background().spawn(scheduler.keep_probing());
+  session_.background().spawn(scheduler.keep_listening());
 }
 
 Task<> SlotCommons::pass_on_heartbeats(Scheduler& scheduler) {

@@ -9,9 +9,11 @@
 #include "image/waking.h"
 #include "lease/successor.h"
 #include "locks/locks.h"
+#include "map/origin_cache.h"
 #include "mend/mender.h"
 #include "mend/used_space.h"
 #include "names/commits.h"
+#include "names/deletion_log.h"
 #include "names/replaced_file.h"
 #include "redo/ring_filler.h"
 #include "volume/adoption.h"
@@ -30,7 +32,6 @@ namespace atsfs {
 namespace {
 
 constexpr uint64_t ticks_between_superblocks = 4;
-constexpr size_t longest_path_shown = 4096;
 constexpr Duration tidying_before_unmount = 3s;
 
 // A host with workers changes more leaves in a second, and its first writes stop at half of the
@@ -255,6 +256,8 @@ VolumeCounters Volume::counters() const {
     longest_silence = std::max(longest_silence, peer.watched_ticks * parts.session.beat_interval());
   }
   const Duration window = parts.session.superblock().stale_window;
+  const auto& origin_cache = parts.context.origin_cache;
+  const OriginCache::Counts origins = origin_cache ? origin_cache->counts() : OriginCache::Counts{};
   return {.first_writes = parts.context.first_writes,
           .pool_waits = pool.waits,
           .blocks_zeroed = pool.blocks_zeroed,
@@ -278,7 +281,9 @@ VolumeCounters Volume::counters() const {
           .journal_used_bytes = parts.journal.used_pages() * journal_bytes_per_page,
           .journal_bytes = parts.session.geometry().journal_capacity * journal_bytes_per_page,
           .map_cache_bytes = parts.context.cache.bytes(),
-          .open_images = parts.images.open_count()};
+          .open_images = parts.images.open_count(),
+          .origin_cache_bytes = origins.held_bytes,
+          .origin_bytes_spared = origins.spared_bytes};
 }
 
 Task<Result<Attributes>> Volume::lookup(FileId directory, std::string name, Caller caller,
@@ -318,16 +323,7 @@ Task<Result<FileId>> Volume::parent(FileId file) {
   co_return records.inode.parent;
 }
 
-Task<Result<std::string>> Volume::path_of(FileId file) {
-  std::string path;
-  while (file != root_directory && path.size() < longest_path_shown) {
-    CO_ASSIGN(FileRecords records, co_await read_file(parts_->session, file));
-    if (!records.is_linked()) co_return fail(file_is_gone());
-    path.insert(0, "/" + records.inode.name);
-    file = records.inode.parent;
-  }
-  co_return path;
-}
+Task<Result<std::string>> Volume::path_of(FileId file) { return read_path(parts_->session, file); }
 
 Task<Status> Volume::publish(FileId file) {
   const std::shared_ptr<Image> image = parts_->images.find(file);

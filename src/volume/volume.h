@@ -80,6 +80,7 @@ struct VolumeCounters {
   uint64_t reserve_blocks = 0, reserve_target_blocks = 0, zeroing_bytes_per_second = 0;
   bool is_filling_reserve = false;
   uint64_t journal_used_bytes = 0, journal_bytes = 0, map_cache_bytes = 0, open_images = 0;
+  uint64_t origin_cache_bytes = 0, origin_bytes_spared = 0;
 };
 
 enum class HandoffMode {

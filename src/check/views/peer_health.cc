@@ -30,7 +30,7 @@ bool is_older(const SlotRecord& slot, const SlotRecord& other) {
 Task<Status> warn_of_peers(const Reader& reader, const std::vector<HostView>& hosts,
                            std::string local_host, std::vector<Warning>& out) {
   auto is_up = [](const HostView& host) { return host.slot.state == SlotState::live; };
-  std::vector<std::string> paths, stopped, waiting, older;
+  std::vector<std::string> paths, stopped, waiting, slow, older;
   for (const HostView& host : hosts) {
     const std::string& name = host.slot.name;
     auto is_newer = [&](const HostView& other) {
@@ -44,6 +44,8 @@ Task<Status> warn_of_peers(const Reader& reader, const std::vector<HostView>& ho
       paths.push_back(fmt::format("{} on {}", page.paths_down, name));
     if (page.stopped_guests > 0 && name != local_host)
       stopped.push_back(fmt::format("{} on {}", page.stopped_guests, name));
+    if (page.slow_array_milliseconds > 0)
+      slow.push_back(fmt::format("{} ms on {}", page.slow_array_milliseconds, name));
     const auto longest = std::ranges::max_element(page.images, {}, &ImageStatus::waited_seconds);
     if (page.waiting_images == 0 || longest == page.images.end()) continue;
     std::string path;
@@ -68,6 +70,10 @@ Task<Status> warn_of_peers(const Reader& reader, const std::vector<HostView>& ho
               {Health::warning, "path_down", "paths to the LUN are down",
                "'atsfs status' on that host names them; check the network and the array's port"},
               paths);
+  warn_of_all(out,
+              {Health::warning, "array_slow", "the array is slow to answer small commands",
+               "'atsfs why IMAGE' names a slow path or the busiest images; else check the array"},
+              slow);
   warn_of_all(out,
               {Health::warning, "older_version", "some hosts have an older atsfs than others",
                "install the same version there, and run 'atsfs restart'"},

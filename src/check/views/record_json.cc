@@ -142,9 +142,28 @@ struct Render {
   static Json of(const ImageStatus& record) {
     return {FIELD(file), FIELD(traffic), FIELD(waited_seconds), FIELD(has_met_damage)};
   }
+  static Json of(const PathNote& record) {
+    return {FIELD(name), FIELD(is_avoided), FIELD(microseconds), FIELD(others_microseconds),
+            FIELD(busy), FIELD(failed)};
+  }
+  static Json of(const Diagnosis& record) {
+    return {FIELD(file),
+            FIELD(requests),
+            FIELD(milliseconds),
+            FIELD(limit_microseconds),
+            FIELD(share_microseconds),
+            FIELD(own_microseconds),
+            FIELD(array_microseconds),
+            FIELD(is_wait_whole),
+            FIELD(percent_at_limit),
+            FIELD(percent_held),
+            FIELD(worst_path)};
+  }
   static Json of(const StatusPage& record) {
-    return {FIELD(host),           FIELD(time),    FIELD(paths_down), FIELD(stopped_guests),
-            FIELD(waiting_images), FIELD(traffic), FIELD(images)};
+    return {
+        FIELD(host),           FIELD(time),    FIELD(paths_down), FIELD(stopped_guests),
+        FIELD(waiting_images), FIELD(traffic), FIELD(images),     FIELD(slow_array_milliseconds),
+        FIELD(diagnoses)};
   }
   static Json of(const FileCount& record) {
     return {

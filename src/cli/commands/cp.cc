@@ -16,6 +16,7 @@
 #include "cli/sparse_copy.h"
 #include "cli/staged_file.h"
 #include "layout/caps.h"
+#include "machine/chore_mark.h"
 #include "machine/mount_table.h"
 
 namespace atsfs::cli {
@@ -144,6 +145,7 @@ Result<int> run(const Options& options) {
   if (!S_ISREG(status.st_mode) && !S_ISBLK(status.st_mode)) {
     return fail(Code::invalid, "{} is neither a file nor a block device", options.from);
   }
+  if (is_on_atsfs(from)) mark_as_chore(from);
   TRY(keep_writers_out(from, options.from));
   ASSIGN(fs::path to, choose_destination(options));
   ASSIGN(auto copy, StagedFile::create(to, status.st_mode & 0777));

@@ -101,6 +101,7 @@ std::vector<PathState> Links::states() const {
     if (is_extra(link) || (link.is_gone() && missing == 0)) continue;
     shown.push_back(std::move(states[link.index()]));
     shown.back().is_gone = link.is_gone();
+    shown.back().counts = windows_[path_of(link)].counts();
     missing -= link.is_gone();
   }
   return shown;

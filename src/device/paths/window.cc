@@ -9,7 +9,8 @@ namespace atsfs {
 Window::Turn::Turn(Window& window, Runtime& runtime, const Command& command)
     : window_(window),
       runtime_(runtime),
-      bytes_(total_bytes(command.data_in) + total_bytes(command.data_out)) {}
+      bytes_(total_bytes(command.data_in) + total_bytes(command.data_out)),
+      is_timed_(PathMeter::is_timed(command)) {}
 
 bool Window::Turn::try_take() {
   const Instant now = runtime_.now();
@@ -17,6 +18,7 @@ bool Window::Turn::try_take() {
                             !guard("path_has_a_window");
   if (is_wide_open) {
     state_ = State::uncounted;
+    sent_ = now;
     return true;
   }
   // Whoever is in the line was not admitted at the last change, and the limit only falls with time.
@@ -36,6 +38,7 @@ void Window::Turn::join_line(std::coroutine_handle<> waiter, Lane lane) {
 }
 
 void Window::Turn::end(const Reply& reply) {
+  window_.meter_.note(reply, is_timed_ ? bytes_ : 0, runtime_.now() - sent_);
   const bool is_array_full =
       reply.outcome == Outcome::busy && guard("full_array_narrows_the_window");
   if (!is_array_full) return give_back(reply.outcome == Outcome::good);

@@ -4,7 +4,7 @@
 // Invariants:
 // - Commands are admitted in order, but a small one passes large ones, and metadata passes the
 // rest.
-// - While it is wide open, a command takes no lock and writes to nothing that threads share.
+// - While it is wide open, a command writes to nothing that threads share.
 //
 //   Window::Turn turn(window, runtime, command);
 //   if (!turn.try_take()) co_await turn.take(lane);
@@ -17,6 +17,7 @@
 
 #include "base/brief_mutex.h"
 #include "device/device.h"
+#include "device/paths/path_meter.h"
 #include "device/paths/window_rule.h"
 #include "device/scsi/path.h"
 
@@ -33,6 +34,7 @@ class Window {
     Turn(const Turn&) = delete;
     ~Turn() { give_back(false); }
 
+    void pass_by() { sent_ = runtime_.now(); }  // for the control lane, which takes no place
     bool try_take();
     auto take(Lane lane) {
       struct Awaiter : std::suspend_always {
@@ -54,6 +56,7 @@ class Window {
     Window& window_;
     Runtime& runtime_;
     const uint64_t bytes_;
+    const bool is_timed_;
     State state_ = State::none;
     Instant sent_;
     std::list<Turn*>::iterator place_;  // in `counted_`
@@ -63,6 +66,7 @@ class Window {
 
   ~Window() { ATSFS_ASSERT(line_.empty()); }
 
+  PathCounts counts() const { return meter_.counts(); }  // of every Turn that has ended
   void set_grace(Duration grace);
   void note_heartbeat(Duration lag, Instant now);
 
@@ -71,6 +75,8 @@ class Window {
   void review(Instant now);  // under the lock, after any change
 
   std::array<std::atomic<Instant>, 2> wide_open_until_{Instant::min(), Instant::min()};  // by size
+
+  PathMeter meter_;
 
   alignas(64) BriefMutex mutex_;
   WindowRule rule_;

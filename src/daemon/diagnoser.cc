@@ -1,0 +1,117 @@
+#include "daemon/diagnoser.h"
+
+#include <algorithm>
+
+#include "share/cost.h"
+
+namespace atsfs {
+namespace {
+
+constexpr size_t first_very_slow_bucket = 9;
+static_assert(PathCounts::upper_bound(first_very_slow_bucket - 1) == 25600us);
+
+uint32_t saturated(uint64_t count) { return uint32_t(std::min<uint64_t>(count, UINT32_MAX)); }
+uint32_t microseconds(Duration time) { return saturated(std::max(time, 0ns) / 1us); }
+
+uint64_t errors_of(const PathState& path) {
+  return path.counts.busy + path.counts.failed + path.counts.lost;
+}
+
+}  // namespace
+
+// An image that was closed and opened again counts from zero.
+auto Diagnoser::Counted::since(const Counted& earlier) const -> Counted {
+  if (served.requests < earlier.served.requests || served.bytes < earlier.served.bytes ||
+      served.time < earlier.served.time)
+    return *this;
+  return {{served.requests - earlier.served.requests, served.bytes - earlier.served.bytes,
+           served.time - earlier.served.time},
+          std::max(delayed - earlier.delayed, 0ns),
+          std::max(at_limit - earlier.at_limit, 0ns),
+          std::max(held - earlier.held, 0ns)};
+}
+
+void Diagnoser::sample(Instant now, std::vector<PathState> paths) {
+  span_ = std::max<Duration>(now - std::exchange(sampled_, now), 1ms);
+  std::map<FileId, Counted> before = std::exchange(totals_, {});
+  latest_.clear();
+  for (const auto& [file, listed] : activity_.meters()) {
+    const std::shared_ptr<Activity::Meter> meter = listed.lock();
+    Limiter& limiter = meter->limiter;
+    totals_[file] = {reads_and_writes(meter->tallies()), limiter.time_delayed,
+                     limiter.time_in_debt(now), limiter.brake.time_in_line()};
+    const Counted latest = totals_[file].since(before[file]);
+    if (latest.served.requests > 0 || latest.at_limit > 0s) latest_[file] = latest;
+  }
+
+  paths_ = paths;
+  all_paths_ = {};
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    PathCounts& counts = paths_[index].counts;
+    // Two paths may have one name, and they move up the list when one goes.
+    const bool is_in_place =
+        index < path_totals_.size() && path_totals_[index].name == paths_[index].name;
+    const auto earlier =
+        is_in_place ? path_totals_.begin() + ptrdiff_t(index)
+                    : std::ranges::find(path_totals_, paths_[index].name, &PathState::name);
+    if (earlier != path_totals_.end()) counts = counts.since(earlier->counts);
+    all_paths_ += counts;
+  }
+  path_totals_ = std::move(paths);
+  const bool is_slow =
+      2 * all_paths_.small_commands(first_very_slow_bucket) > all_paths_.small_commands();
+  slow_samples_ = is_slow ? slow_samples_ + 1 : 0;
+}
+
+// No command says whose it is. So this is what the host's commands of that size took.
+Duration Diagnoser::arrays_part(const IoTotals& served) const {
+  const uint64_t bytes = served.bytes / served.requests;
+  if (bytes <= PathCounts::most_small_bytes || all_paths_.large_bytes == 0)
+    return all_paths_.small_mean();
+  const double for_a_byte = double(all_paths_.large_nanoseconds) / double(all_paths_.large_bytes);
+  return std::max(Duration(int64_t(for_a_byte * double(bytes))), all_paths_.small_mean());
+}
+
+PathNote Diagnoser::note_of_worst_path() const {
+  const auto worst = std::ranges::max_element(paths_, {}, [](const PathState& path) {
+    return std::tuple(errors_of(path), !path.trouble.empty(), path.counts.small_mean());
+  });
+  if (worst == paths_.end()) return {};
+  const PathCounts& counts = worst->counts;
+  return {.name = worst->name.substr(0, max_path_name_bytes),
+          .is_avoided = !worst->trouble.empty(),
+          .microseconds = microseconds(counts.small_mean()),
+          .others_microseconds = microseconds(all_paths_.since(counts).small_mean()),
+          .busy = saturated(counts.busy),
+          .failed = saturated(counts.failed + counts.lost)};
+}
+
+Diagnosis Diagnoser::diagnose(FileId file) const {
+  Diagnosis found{
+      .file = file, .milliseconds = saturated(span_ / 1ms), .worst_path = note_of_worst_path()};
+  if (!latest_.contains(file)) return found;
+  const auto& [served, delayed, at_limit, held] = latest_.at(file);
+  auto percent = [&](Duration time) { return uint8_t(std::min<int64_t>(100 * time / span_, 100)); };
+  found.percent_at_limit = percent(at_limit);
+  found.percent_held = percent(held);
+  found.requests = saturated(served.requests);
+
+  // On the mount every wait is timed. An export's requests wait where the daemon cannot see them,
+  // and only the first one's wait is known.
+  const auto requests = int64_t(std::max<uint64_t>(served.requests, 1));
+  const Duration first_ones = at_limit + held;
+  found.is_wait_whole = delayed > 0s || first_ones == 0s;
+  const double scale =
+      delayed > 0s && first_ones > 0s ? in_seconds(delayed) / in_seconds(first_ones) : 1;
+  found.limit_microseconds = microseconds(from_seconds(in_seconds(at_limit) * scale) / requests);
+  found.share_microseconds = microseconds(from_seconds(in_seconds(held) * scale) / requests);
+  if (served.requests == 0) return found;
+
+  const Duration each = std::max(served.time - delayed, 0ns) / requests;
+  const Duration arrays = std::min(arrays_part(served), each);
+  found.array_microseconds = microseconds(arrays);
+  found.own_microseconds = microseconds(each - arrays);
+  return found;
+}
+
+}  // namespace atsfs

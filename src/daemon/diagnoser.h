@@ -1,0 +1,43 @@
+// Divides an image's latency among its causes, for `atsfs why`, from what this host's meters have
+// counted. No I/O. See journal/why.md.
+#pragma once
+
+#include <map>
+
+#include "device/device.h"
+#include "guest/activity.h"
+#include "layout/status_page.h"
+
+namespace atsfs {
+
+class Diagnoser {
+ public:
+  Diagnoser(const Activity& activity, Instant now) : activity_(activity), sampled_(now) {}
+
+  // The rest is of the time between the last two of these.
+  void sample(Instant now, std::vector<PathState> paths);
+  Diagnosis diagnose(FileId file) const;
+  // The mean of small commands, if most were very slow in the last two samples. Else 0.
+  Duration slow_array() const { return slow_samples_ >= 2 ? all_paths_.small_mean() : 0s; }
+
+ private:
+  struct Counted {
+    IoTotals served;  // with `delayed`
+    Duration delayed{}, at_limit{}, held{};
+
+    Counted since(const Counted& earlier) const;
+  };
+
+  Duration arrays_part(const IoTotals& served) const;
+  PathNote note_of_worst_path() const;
+
+  const Activity& activity_;
+  Instant sampled_;
+  Duration span_{};
+  std::map<FileId, Counted> totals_, latest_;
+  std::vector<PathState> path_totals_, paths_;
+  PathCounts all_paths_;
+  uint32_t slow_samples_ = 0;
+};
+
+}  // namespace atsfs
