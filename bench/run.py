@@ -89,6 +89,7 @@ SCENARIOS = {
     "all-chores": (scenarios_sharing.all_chores, FRONT_ENDS, ["1ms", "5ms"]),
     "weights": (scenarios_sharing.weights, FRONT_ENDS, ["1ms", "5ms"]),
     "lone-guest": (scenarios_sharing.lone_guest, FRONT_ENDS, ["1ms", "5ms"]),
+    "boot-storm": (scenarios_sharing.boot_storm, ["fuse"], ["1ms", "5ms"]),
     "mount-storm": (scenarios_sharing.mount_storm, ["fuse"], ["1ms"]),
     "storm-snapshots": (scenarios_snapshots.storm_snapshots, FRONT_ENDS, LATENCIES),
     "storm-clones": (scenarios_clones.storm_clones, FRONT_ENDS, LATENCIES),

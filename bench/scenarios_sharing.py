@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 
-from contest import OURS, Contest
+from contest import OURS, Contest, WrongAnswer
 from scenarios_freeing import punch
 from subjects import MIB, WHOLE_BLOCKS, Atsfs, Subject, in_parallel
 
@@ -158,6 +158,38 @@ def lone_guest(contest: Contest) -> None:
                 commands_per_request=max(quiet.commands.values()) / quiet.traffic["quiet"].latencies().answered,
                 rate=busy.traffic["busy"].rate(),
             )
+
+
+def boot_storm(contest: Contest) -> None:
+    """17 clones on each host read the same 16 MiB of their template, 64 KiB at a time."""
+    hosts, clones, mib = contest.scaled((12, 17, 16), (2, 3, 2))
+    piece, data = 64 * 1024, os.urandom(mib * MIB)
+
+    def boot(descriptor: int) -> None:
+        for offset in range(0, len(data), piece):
+            if os.pread(descriptor, piece, offset) != data[offset : offset + piece]:
+                raise WrongAnswer(f"a clone has other bytes than its template at {offset}")
+
+    def open_clones(subject: Atsfs, stack: ExitStack, host: int) -> list[int]:
+        names = [f"vm-{contest.round}-{host}-{number}" for number in range(clones)]
+        paths = [subject.path(subject.clone(name, host, "golden@ready"), host) for name in names]
+        descriptors = [stack.enter_context(open(path, "r+b", buffering=0)).fileno() for path in paths]
+        for descriptor in descriptors:
+            os.pwrite(descriptor, bytes(4096), len(data))  # for the lease, which a guest would have
+        return descriptors
+
+    with contest.subjects(OURS, hosts=hosts, images=0, array_options=ARRAY) as subjects:
+        for subject in subjects:
+            subject.path("golden", 0).write_bytes(data + bytes(MIB))
+            subject.lab.atsfs("snapshot", "create", subject.path("golden@ready", 0))
+        for subject in contest.turns(subjects):
+            with ExitStack() as stack:
+                by_host = in_parallel(partial(open_clones, subject, stack), range(hosts))
+                contest.rest([subject])
+                before, began = array_totals(subject), time.monotonic()
+                in_parallel(boot, [descriptor for each in by_host for descriptor in each])
+                seconds, read = time.monotonic() - began, array_totals(subject)["read"] - before["read"]
+            contest.record(subject, template_reads=read / hosts / len(data), seconds=seconds)
 
 
 def mount_storm(contest: Contest) -> None:

@@ -219,6 +219,7 @@ TARGETS = [
     cost("floods", "Beside floods of 1 MiB: quiet guests' p99 ms", "large_p99_ms", "large_calm_p99_ms", 4),
     rate("floods", "The array's use meanwhile, %", "large_array_percent", bound=70),
     cost("all-chores", "Every host does every chore: guests' p99 ms", "p99_ms", "calm_p99_ms", 4),
+    cost("boot-storm", "A boot storm: reads of the template by each host", "template_reads", bound=2),
     cost("mount-storm", "240 hosts mount at once: all are up, s", "mounted_s"),
     cost("mount-storm", "Hosts that are fenced meanwhile", "fences", bound=0),
     cost("weights", "Weights of 1 and 3: error of the shares, %", "error_percent", bound=15),

@@ -164,6 +164,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The memory of exports](export-memory.md)
 - [Capping an image](limits.md)
 - [One scheduler for the array](scheduler.md)
+- [A cache of origins, for boot storms](origin-cache.md)
+- [Saying why a disk is slow](why.md)
 - [Corking libiscsi's socket](iscsi-batching.md). **No longer holds.**
 - [How large a discard an export takes](discard-limit.md)
 - [At the limits of the format](beyond-48-hosts.md)

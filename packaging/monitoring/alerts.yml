@@ -35,6 +35,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "A path to the LUN is slow or unsteady. See: A path is down"}
+      - alert: AtsfsArrayIsSlow
+        expr: histogram_quantile(0.5, sum by (instance, volume, le) (rate(atsfs_path_command_duration_seconds_bucket[5m]))) > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Most small commands take over 25 ms. See: A slow VM"}
       - alert: AtsfsHostIsSilent
         expr: atsfs_silent_hosts > 0
         labels: {severity: warning}

@@ -12,6 +12,7 @@
 #include "daemon/image_metrics.h"
 #include "daemon/readings.h"
 #include "machine/request_server.h"
+#include "map/context.h"
 #include "volume/snapshots.h"
 
 namespace atsfs {

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 from front_end import WRITE, FrontEnd
-from test_monitoring import fetch, metrics_address, tool
+from test_monitoring import fetch, metrics_address, tool, without_volume
 
 from mounted import GiB, KiB, MiB, opened, run
 from processes import ROOT, program, wait_until
@@ -120,7 +120,7 @@ def test_a_guest_that_waits_for_space_shows_everywhere(make_lab):
     assert top(lab)["images"][0]["waited_seconds"] >= 5
     assert "vm.raw  (a request has waited" in lab.atsfs("top", host.mount, "--count", 1).stdout
     assert "has waited" in lab.atsfs("exports", host.mount).stdout
-    assert "\natsfs_waiting_images 1\n" in metrics_of(host)
+    assert "\natsfs_waiting_images 1\n" in without_volume(metrics_of(host))
     (host.mount / "hog").unlink()
     wait_until_gone(lab, "guests_wait")
 
@@ -158,7 +158,7 @@ def test_metrics_name_a_bounded_number_of_images(make_lab):
             os.fsync(image)
         text = wait_until(with_all_names, "the names", LONG)
     run(tool("promtool"), "check", "metrics", input=text)
-    assert re.search(r'^atsfs_image_requests_total\{image="/odd \\"\ufffd\\n".*"sync"\} 2$', text, re.M)
+    assert re.search(r'^atsfs_image_requests_total\{image="/odd \\"\ufffd\\n".*"sync"\} 2$', without_volume(text), re.M)
 
 
 def test_info_du_and_ls_tell_of_images_and_their_snapshots(make_lab):

@@ -100,7 +100,7 @@ class Story:
 
     def expect_paths(self, host, usable):
         for port in (9588, 9589):
-            host.wait_until(f"curl -s 127.0.0.1:{port}/metrics | grep -x 'atsfs_usable_paths {usable}'")
+            host.wait_until(f"curl -s 127.0.0.1:{port}/metrics | grep -x 'atsfs_usable_paths{{volume=.*}} {usable}'")
 
     def expect_health(self, host):
         self.expect_paths(host, 2)
@@ -207,7 +207,7 @@ class Story:
             self.second.set_cable(cable, True)
         self.expect_running(self.second, "web")
         self.second.wait_until("atsfs status /srv/db | grep 'cannot use this volume' && "
-                               "curl -s 127.0.0.1:9589/metrics | grep -x 'atsfs_fenced 0'")
+                               "curl -s 127.0.0.1:9589/metrics | grep -x 'atsfs_fenced{volume=.*} 0'")
         assert "ended" in self.follow("A fenced host", 0, exits=(1,))
         self.second.wait_until("virsh domstate db | grep 'shut off'")
         self.follow("A fenced host", 1)

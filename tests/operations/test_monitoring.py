@@ -23,6 +23,10 @@ def fetch(address, path):
         return response.read().decode()
 
 
+def without_volume(metrics, volume='[^"]+'):
+    return re.sub(rf',?volume="{volume}"', "", metrics).replace("{}", "")
+
+
 def tool(name):
     return unpacked("prometheus") / "usr/bin" / name
 
@@ -71,6 +75,8 @@ def query(prometheus, expression):
 def test_the_metrics_are_well_formed_and_true(lab):
     text = fetch(metrics_address(lab.hosts[0]), "/metrics")
     run(tool("promtool"), "check", "metrics", input=text)
+    volume = lab.json("status")["volume"]
+    text = without_volume(text, volume["label"] or volume["id"])
     values = {name: float(value) for name, value in re.findall(r"^(atsfs\S+) (\S+)$", text, re.M)}
     assert values["atsfs_first_writes_total"] == WRITES
     assert values['atsfs_request_bytes_total{operation="write"}'] == WRITES * 4096
@@ -87,10 +93,17 @@ def test_every_panel_has_data_and_a_fence_raises_alerts(lab, prometheus):
         return {alert["metric"]["alertname"] for alert in query(prometheus, "ALERTS")}
 
     wait_until(lambda: len(query(prometheus, "rate(atsfs_fences_total[1m])")) == 2, "two scrapes")
-    for panel in json.loads((MONITORING / "dashboard.json").read_text())["panels"]:
-        for target in panel["targets"]:
-            expression = target["expr"].replace("$instance", ".+").replace("$__rate_interval", "1m")
-            assert query(prometheus, expression), expression
+    tenant = lab.hosts[0].mount / "acme"
+    tenant.mkdir()
+    lab.atsfs("quota", tenant, "1G")
+    with opened(tenant / "image") as image:
+        os.pwrite(image, b"x" * 4096, 0)
+        for name in ("atsfs_quota_bytes", "atsfs_image_requests_total"):
+            wait_until(lambda: query(prometheus, f"rate({name}[1m])"), f"two scrapes of {name}")
+        for panel in json.loads((MONITORING / "dashboard.json").read_text())["panels"]:
+            for target in panel["targets"]:
+                expression = re.sub(r"\$(instance|volume)", ".+", target["expr"]).replace("$__rate_interval", "1m")
+                assert query(prometheus, expression), expression
     assert not alerts()
 
     lab.atsfs("evict", lab.hosts[0].mount, "h1")

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from history.clients import relay
-from mounted import KiB, MiB
+from mounted import KiB, MiB, opened
 from processes import wait_until
 from test_limit import Mounted, front_ends
 
@@ -115,6 +115,62 @@ def test_a_backup_beside_a_held_flood_is_whole(lab):
     with Mounted(lab, here.mount / "flood") as disk, quiet_guest(lab, there), flooding(disk):
         wait_until(lambda: held(here), "the flood to be held")
         assert (there.mount / "saved@now").read_bytes() == data
+
+
+def test_a_held_images_large_writes_are_whole(lab):
+    here, there = lab.hosts
+    with Mounted(lab, here.mount / "flood") as disk, quiet_guest(lab, there):
+
+        def rewrite(number):
+            data, offset = os.urandom(MiB - 4 * KiB), number * MiB + 8 * KiB
+            assert os.pwrite(descriptor, data, offset) == len(data)
+            assert os.pread(descriptor, len(data), offset) == data
+
+        with opened(here.mount / "flood") as descriptor:
+            with repeating([lambda number=number: rewrite(number) for number in range(8, 16)]) as wait_for_progress:
+                wait_until(lambda: held(here), "the flood to be held")
+                for _ in range(3):
+                    wait_for_progress()
+        assert disk.perform(relay.READ, 0, PIECE) == content(0)
+
+
+def test_a_copy_is_a_chore_and_goes_in_pieces(lab):
+    """As a guest it would be held, since it fills the array."""
+    here, there = lab.hosts
+
+    def read():
+        return lab.san.counters()[here.name]["read"]
+
+    def copy():
+        lab.atsfs("cp", "--force", here.mount / "flood", here.mount / "copy")
+        assert not held(here)
+
+    with quiet_guest(lab, there):
+        before = read()["commands"]
+        copy()
+        assert read()["commands"] - before >= PIECES
+        for _ in range(5):
+            copy()
+    assert (there.mount / "copy").read_bytes() == (there.mount / "flood").read_bytes()
+
+
+def test_clones_that_boot_together_read_their_template_once(lab):
+    here, there = lab.hosts
+    lab.atsfs("snapshot", "create", here.mount / "flood@ready")
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(6) as pool:
+        disks = []
+        for number in range(6):
+            lab.atsfs("clone", there.mount / "flood@ready", there.mount / f"vm{number}")
+            disks.append(stack.enter_context(Mounted(lab, there.mount / f"vm{number}")))
+            disks[-1].perform(relay.WRITE, PIECES * PIECE - 4 * KiB, data=content(number)[: 4 * KiB])
+
+        def boot(disk):
+            for number in range(PIECES - 1):
+                assert disk.perform(relay.READ, number * PIECE, PIECE) == content(number)
+
+        list(pool.map(boot, disks))
+        assert there.counters()["origin_bytes_spared"] == 5 * (PIECES - 1) * PIECE
+    wait_until(lambda: there.counters()["origin_cache_bytes"] == 0, "the cache to be given up")
 
 
 def test_a_weight_is_seen_by_every_host_and_a_bad_one_changes_nothing(lab):
