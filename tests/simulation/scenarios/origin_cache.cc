@@ -24,6 +24,10 @@ class Storm : public CloneStage {
     }
   }
 
+  void wait_for(const std::optional<Status>& request) {
+    wait_until([&] { return request.has_value(); }, "a request has ended");
+  }
+
   std::vector<CheckedFile*> clones;
 };
 
