@@ -20,7 +20,8 @@ The local host is asked in the same way, so there is one route. The answer is of
 
 - **The array.** Every command passes its path's `Window`, on the core or a worker, so that counts them: a clock reading and a lock that is seldom shared.
   No command says whose it is. So an image's part is what the host's commands of its size took, and at most its own time.
-- **Our own work** is the rest of the time in the daemon: waits for a turn, for space or for the journal, and second round trips.
+  At first that was one round trip. A reader with no lease takes two, so beside an array of 40 ms the answer was atsfs, with 41.8. Up to two more now count, if they fit and the host has sent the commands.
+- **Our own work** is the rest of the time in the daemon: waits for a turn, for space or for the journal.
 - **The limit and the share.** On the mount each wait is timed. An export leaves requests in its guest's ring or in the kernel, where we cannot see how many wait.
   There we give the wait at the head of the queue and say so, and take it for the cause if it lasts half of the time. By its size alone, a held flood's wait of 2 ms would have lost to the array's 2.4.
 

@@ -7,6 +7,7 @@
 namespace atsfs {
 namespace {
 
+constexpr int64_t most_further_trips = 2;
 constexpr size_t first_very_slow_bucket = 9;
 static_assert(PathCounts::upper_bound(first_very_slow_bucket - 1) == 25600us);
 
@@ -35,12 +36,14 @@ void Diagnoser::sample(Instant now, std::vector<PathState> paths) {
   span_ = std::max<Duration>(now - std::exchange(sampled_, now), 1ms);
   std::map<FileId, Counted> before = std::exchange(totals_, {});
   latest_.clear();
+  requests_ = 0;
   for (const auto& [file, listed] : activity_.meters()) {
     const std::shared_ptr<Activity::Meter> meter = listed.lock();
     Limiter& limiter = meter->limiter;
     totals_[file] = {reads_and_writes(meter->tallies()), limiter.time_delayed,
                      limiter.time_in_debt(now), limiter.brake.time_in_line()};
     const Counted latest = totals_[file].since(before[file]);
+    requests_ += latest.served.requests;
     if (latest.served.requests > 0 || latest.at_limit > 0s) latest_[file] = latest;
   }
 
@@ -63,13 +66,19 @@ void Diagnoser::sample(Instant now, std::vector<PathState> paths) {
   slow_samples_ = is_slow ? slow_samples_ + 1 : 0;
 }
 
-// No command says whose it is. So this is what the host's commands of that size took.
-Duration Diagnoser::arrays_part(const IoTotals& served) const {
-  const uint64_t bytes = served.bytes / served.requests;
-  if (bytes <= PathCounts::most_small_bytes || all_paths_.large_bytes == 0)
-    return all_paths_.small_mean();
-  const double for_a_byte = double(all_paths_.large_nanoseconds) / double(all_paths_.large_bytes);
-  return std::max(Duration(int64_t(for_a_byte * double(bytes))), all_paths_.small_mean());
+// No command says whose it is. So this is what the host's commands of that size took, and as many
+// further round trips as fit in the request's time and the host has had commands for.
+Duration Diagnoser::arrays_part(Duration each, uint64_t bytes) const {
+  const Duration trip = all_paths_.small_mean();
+  const bool is_large = bytes > PathCounts::most_small_bytes && all_paths_.large_bytes > 0;
+  const double for_a_byte =
+      double(all_paths_.large_nanoseconds) / double(std::max<uint64_t>(all_paths_.large_bytes, 1));
+  const Duration first =
+      is_large ? std::max(Duration(int64_t(for_a_byte * double(bytes))), trip) : trip;
+  if (first >= each || trip == 0s) return std::min(first, each);
+  const auto sent = int64_t((all_paths_.small_commands() + requests_ / 2) / requests_) - !is_large;
+  const int64_t further = std::min((each - first + trip / 4) / trip, sent);
+  return std::min(first + std::clamp<int64_t>(further, 0, most_further_trips) * trip, each);
 }
 
 PathNote Diagnoser::note_of_worst_path() const {
@@ -108,7 +117,7 @@ Diagnosis Diagnoser::diagnose(FileId file) const {
   if (served.requests == 0) return found;
 
   const Duration each = std::max(served.time - delayed, 0ns) / requests;
-  const Duration arrays = std::min(arrays_part(served), each);
+  const Duration arrays = arrays_part(each, served.bytes / served.requests);
   found.array_microseconds = microseconds(arrays);
   found.own_microseconds = microseconds(each - arrays);
   return found;

@@ -28,7 +28,7 @@ class Diagnoser {
     Counted since(const Counted& earlier) const;
   };
 
-  Duration arrays_part(const IoTotals& served) const;
+  Duration arrays_part(Duration each, uint64_t bytes) const;
   PathNote note_of_worst_path() const;
 
   const Activity& activity_;
@@ -37,6 +37,7 @@ class Diagnoser {
   std::map<FileId, Counted> totals_, latest_;
   std::vector<PathState> path_totals_, paths_;
   PathCounts all_paths_;
+  uint64_t requests_ = 0;  // of all images
   uint32_t slow_samples_ = 0;
 };
 

@@ -66,7 +66,7 @@ def test_a_slow_path_and_its_errors_are_named(lab):
     here, there = lab.hosts
     portal = lab.san.listen[1]
     with Mounted(lab, here.mount / "web") as disk, reading(disk):
-        lab.san.fault("slow", delay="30ms", portal=1)
+        lab.san.fault("slow", delay="30ms", portal=2)
         wait_for_finding(lab, there, "web", lambda found: found["path"] and portal in found["path"]["name"])
         lab.san.clear()
         lab.san.fault("busy", here.name, op="read", count=3)

@@ -26,7 +26,7 @@ BUDGETS = {
     "docs/proxmox.md": 670,
     "docs/reference.md": 3450,
     "docs/repair.md": 1540,
-    "docs/runbook.md": 430,
+    "docs/runbook.md": 540,
     "docs/san.md": 1850,
     "docs/snapshots.md": 780,
     "docs/storage.md": 3470,

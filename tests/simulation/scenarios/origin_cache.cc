@@ -1,4 +1,6 @@
 // Clones on one host that read the same pages of their origin.
+#include <ranges>
+
 #include "tests/simulation/scenarios.h"
 #include "tests/simulation/scenarios/clone_stage.h"
 
@@ -83,9 +85,10 @@ SCENARIO(an_evicted_host_whose_clock_stands_still_answers_nothing_from_the_origi
   for (const char* name : {"a", "b", "c"})
     storm.must(storm.open(0, name).write(boot_offset, boot_bytes));
   std::vector<const std::optional<Status>*> reads;
-  for (CheckedFile* file : storm.clones)
+  for (CheckedFile* file : storm.clones | std::views::reverse) {  // the core's read would fence
     reads.push_back(&storm.begin(file->read(boot_offset, boot_bytes)));
-  storm.cluster.run_for(1s);
+    storm.cluster.run_for(1s);
+  }
   storm.faults.set_clock_rate(host, 1);
   for (const std::optional<Status>* read : reads) {
     storm.wait_for(*read);
