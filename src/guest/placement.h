@@ -1,9 +1,8 @@
 // Which threads should serve which guests. No I/O and no clock. See journal/worker-pool.md.
 //
-// A guest belongs on a worker, whose path is the shortest, and a quiet one apart from the busy. So
-// it is on the core only while it is idle, or quiet with every worker busy. A queue is on one
-// thread, and is placed by its CPU time. The mount is read by as many threads as its depth needs.
-// Each keeps out of the other's way.
+// A quiet guest belongs on the core, where a first write needs no other thread. A busy one belongs
+// on a worker, where it delays no quiet one. A queue is on one thread, and is placed by its CPU
+// time. The mount is read by as many threads as its depth needs. Each keeps out of the other's way.
 #pragma once
 
 #include <bitset>
