@@ -14,3 +14,10 @@ add_custom_target(atsfs_commit BYPRODUCTS commit.h
                           -P ${CMAKE_SOURCE_DIR}/cmake/commit.cmake)
 add_dependencies(atsfs atsfs_commit)
 set_property(SOURCE version.cc PROPERTY INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})
+
+# The data path's functions lie side by side: see journal/cold-wake.md. A name that has gone stale
+# costs a little speed and nothing else.
+set(hot_functions ${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.txt)
+target_link_options(atsfs PRIVATE LINKER:--symbol-ordering-file=${hot_functions}
+                                  LINKER:--no-warn-symbol-ordering)
+set_property(TARGET atsfs APPEND PROPERTY LINK_DEPENDS ${hot_functions})

@@ -1,5 +1,6 @@
 #include "layout/envelope.h"
 
+#define XXH_INLINE_ALL  // the data path calls no library for this: see journal/cold-wake.md
 #include <xxhash.h>
 
 namespace atsfs {
