@@ -120,7 +120,7 @@ Task<Status> Census::read_planes(const Root& root, Records records, FileCensus& 
 
 Task<Status> Census::read_wide_stretch(std::span<const Header> headers, const Uses& uses,
                                        uint32_t stretch, Records records, FileCensus& result) {
-  std::set<std::pair<LogicalBlock, Epoch>> versions;
+  std::set<std::pair<LogicalBlock, uint64_t>> versions;  // by rank
   for (const Header& header : headers) {
     const FileIndex file = header.page.file.index;
     const std::array blocks = header.page.blocks_of(stretch);
@@ -134,8 +134,10 @@ Task<Status> Census::read_wide_stretch(std::span<const Header> headers, const Us
         const WideEntry& wide = leaf.page.entries[offset];
         if (wide.is_empty()) continue;
         result.counted.add(wide, first + offset);
-        if (!versions.emplace(first + offset, wide.epoch).second)
+        if (wide.epoch != Epoch{} && !versions.emplace(first + offset, wide.rank()).second)
           result.epoch_twice_at = first + offset;
+        if (wide.owns_a_pack()) result.packs.insert(wide.entry.block());
+        if (wide.is_packed()) result.packs_in_use.emplace(wide.packed.pack, first + offset);
         if (!wide.entry.is_hole()) count(wide.entry.block(), {file, first + offset}, result);
       }
     }

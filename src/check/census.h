@@ -37,6 +37,8 @@ struct FileCensus {
   std::optional<Block> block_past_the_end;
   std::optional<LogicalBlock> epoch_twice_at;     // a MiB with two versions of one epoch
   std::optional<LogicalBlock> wrongly_unused_at;  // a leaf that the list of those in use lacks
+  std::set<Block> packs;
+  std::map<Block, LogicalBlock> packs_in_use;  // each with a MiB that has a version there
   uint64_t use_version = 0;
   std::optional<Sector> lost_use_page;
   CloneOrigin origin;

@@ -44,6 +44,17 @@ void judge_counters(FileIndex index, const FileCensus& file, const std::string& 
   }
 }
 
+void judge_packs(FileIndex index, const FileCensus& file, const std::string& path,
+                 Findings& findings) {
+  for (const auto& [pack, logical] : file.packs_in_use) {
+    if (file.packs.contains(pack)) continue;
+    findings.add({Problem::damaged_map, index.value, file.root_version << 32 ^ pack.value},
+                 "{} has a version of MiB {} in block {}, which is not one of its packs", path,
+                 logical, pack);
+    break;
+  }
+}
+
 void judge_use_of_leaves(FileIndex index, const FileCensus& file, const std::string& path,
                          Findings& findings) {
   if (file.wrongly_unused_at) {
@@ -93,6 +104,7 @@ void judge_files(const Catalog& catalog, const Census& census, const Journals& j
     }
     if (!journals.has_changed(index) && !file.has(Mirror::lost)) {
       judge_counters(index, file, path, look.findings);
+      if (!is_orphan) judge_packs(index, file, path, look.findings);
     }
     if (!will_tidy && (is_orphan || file.counted.discarded > 0)) {
       look.findings.add({Problem::stranded, index.value, entry.evidence()},

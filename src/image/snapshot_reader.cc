@@ -211,6 +211,11 @@ Task<Result<T>> SnapshotReader::answer(Ask ask, std::optional<SnapshotId> other)
     CO_ASSIGN(Look later, Look::begin(view, id_, other));
     Result<bool> is_same = result ? Result<bool>() : fail(result.error());
     if (result) is_same = co_await look.is_same_in(std::move(later));
+    if (is_same == true && view->root().packings != 0) {
+      // That root is older than the leaves which were just compared.
+      CO_ASSIGN(view, co_await view_after(events_));
+      is_same = view->root().packings == look.view->root().packings;
+    }
     if (is_same == true && guard("unchanged_versions_confirm_a_read")) {
       reached("snapshot_read_confirmed_by_its_versions");
       co_return result;

@@ -6,7 +6,8 @@
 // - Or a view that was loaded after the answer still has the snapshot, and the same versions
 //   wherever the answer looked. A version that a snapshot sees only grows, and then goes for good.
 //   So those were the checkpoint's versions all the while, and none is freed before a checkpoint
-//   shows that nobody reads from it.
+//   shows that nobody reads from it. One can come back by way of a pack, so the root's count of
+//   packings must not have risen either.
 //
 // So an answer starts again only if the collector has changed one of its own MiB, which happens
 // only so often. See journal/backups.md.

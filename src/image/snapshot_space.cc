@@ -1,21 +1,34 @@
 #include "image/snapshot_space.h"
 
-#include <set>
+#include <map>
 
 namespace atsfs {
 namespace {
 
-int64_t blocks_collected(const Versions& versions, const Viewers& viewers) {
+int64_t pages_held(const Version& version) {
+  return version.entry.is_live() ? pages_per_block : version.is_packed() * version.mask.count();
+}
+
+// Versions that are merged keep one block between them, unless all of their data is packed.
+int64_t pages_collected(const Versions& versions, const Viewers& viewers) {
+  struct Merged {
+    bool has_a_block = false;
+    PageMask packed;
+  };
+  std::map<uint64_t, Merged> by_target;
   int64_t freed = 0;
-  std::set<Epoch> given_a_block;
   for (const Version& version : versions) {
-    if (!version.entry.is_live()) continue;
     const Collection step = judge_version(versions, version, viewers);
-    freed += step.kind != Collection::Kind::keep;
-    if (step.kind == Collection::Kind::fill && !step.target.entry.is_live())
-      given_a_block.insert(step.target.epoch);
+    freed += pages_held(version);
+    if (step.kind == Collection::Kind::drop) continue;
+    Merged& merged =
+        by_target[(step.kind == Collection::Kind::fill ? step.target : version).rank()];
+    merged.has_a_block |= version.entry.is_live();
+    if (version.is_packed()) merged.packed = merged.packed | version.mask;
   }
-  return freed - std::ssize(given_a_block);
+  for (const auto& [rank, merged] : by_target)
+    freed -= merged.has_a_block ? pages_per_block : merged.packed.count();
+  return freed;
 }
 
 // Those rows that no other viewer equals in this MiB. No other's deletion frees any of it.
@@ -45,10 +58,10 @@ Task<Result<std::vector<uint64_t>>> space_freed_by_deleting(SnapshotView& view) 
     co_await view.read_ahead(logical);
     CO_ASSIGN(const Versions versions, co_await view.versions(logical));
     if (versions.empty() || versions[0].plane == Plane{}) continue;
-    const int64_t anyway = blocks_collected(versions, all);
+    const int64_t anyway = pages_collected(versions, all);
     for (const size_t row : lone_viewers(versions, all)) {
-      const int64_t more = blocks_collected(versions, without[row]) - anyway;
-      bytes[row] += std::max<int64_t>(more, 0) * block_bytes;
+      const int64_t more = pages_collected(versions, without[row]) - anyway;
+      bytes[row] += std::max<int64_t>(more, 0) * page_bytes;
     }
   }
   co_return bytes;

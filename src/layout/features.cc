@@ -19,6 +19,8 @@ std::string name_of(Feature feature) {
       return "merging_down";
     case Feature::leaf_use:
       return "leaf_use";
+    case Feature::packs:
+      return "packs";
     case Feature::lone_pages:
       return "lone_pages";
     case Feature::advice:
@@ -34,7 +36,7 @@ void play_a_newer_version() { plays_newer = true; }
 
 Features Features::released() {
   return of_the_format() | of(Feature::dated_sizes) | of(Feature::merging_down) |
-         of(Feature::leaf_use) | of(Feature::lone_pages) | of(Feature::advice);
+         of(Feature::leaf_use) | of(Feature::packs) | of(Feature::lone_pages) | of(Feature::advice);
 }
 
 Features Features::of_this_program() {

@@ -18,6 +18,7 @@ enum class Feature : uint8_t {
   dated_sizes = 21,   // a root page commits a receive, and knows its reservation and its past
   merging_down = 22,  // the journal has the change `shed`
   leaf_use = 23,      // a file says which of its wide leaves are empty
+  packs = 24,         // small versions that a snapshot has sealed share blocks
   lone_pages = 25,    // a journal goes on past a page of which one copy cannot be written
   advice = 26,        // a slot tells what its host wants of the array, and of changes of limits
   for_tests = 31,     // adds nothing, and only a build with test hooks can know it

@@ -163,6 +163,8 @@ struct RootPage : Stretches<max_stretches> {
   uint32_t past_requests = 0;  // no fewer than the table's `past` has ever been given
 
   uint8_t use_pages = 0;  // with Feature::leaf_use: how many of those pages exist
+  // With Feature::packs. It is raised durably before versions move into packs or out of them.
+  uint32_t packings = 0;
 
   // A crash, or a full volume, can leave a file with only one. It then has no planes and no table.
   bool has_index() const { return index_block_count() == 2; }
@@ -191,7 +193,7 @@ struct RootPage : Stretches<max_stretches> {
           self.last_writers_tenure);
     codec(self.index_blocks, self.planes, self.has_table, self.newest_epoch, self.origin,
           self.collection_due, self.is_flattening);
-    codec(self.reserved_end, self.shrinks, self.past_requests, self.use_pages);
+    codec(self.reserved_end, self.shrinks, self.past_requests, self.use_pages, self.packings);
   }
   bool is_valid(const Geometry& geometry) const;
   void resize(uint64_t next, bool counts_shrinks) {

@@ -6,6 +6,8 @@
 // - All counters, and the only mark of the journal, are in the root. A replay applies every record
 //   to a header, as it does to a leaf.
 // - The root counts a plane only once its header is durable in both copies.
+// - An entry of epoch 0 is no version. It owns a *pack*, a block in which versions of any MiB of
+//   the file have their pages: see packing.h.
 #pragma once
 
 #include "layout/page_mask.h"
@@ -13,15 +15,62 @@
 
 namespace atsfs {
 
-// The pages in `mask` come from the live block, or are zeros if there is none. Other pages come
-// from older versions, and what the block holds there may be a stranger's.
+inline constexpr uint32_t packed_epoch_bits = 24;
+inline constexpr Epoch last_packed_epoch{(1 << packed_epoch_bits) - 1};
+
+// A packed version's pages lie side by side, in their order, from page `first` of `pack`.
+struct PackPlace {
+  Block pack;
+  uint32_t first = 0;
+
+  bool operator==(const PackPlace&) const = default;
+  bool has_room_for(const PageMask& pages) const {
+    return first + pages.count() <= pages_per_block && pages != PageMask::whole();
+  }
+};
+
+// The pages in `mask` come from the live block or the pack, or are zeros if there is neither. Other
+// pages come from older versions, and what the block holds there may be a stranger's.
 struct WideEntry {
-  MapEntry entry;
-  Epoch epoch;  // 0 only in an empty entry, which is all zeros
+  MapEntry entry;  // the block that it owns, so a packed version has a hole
+  Epoch epoch;
   PageMask mask;
+  PackPlace packed{};
 
   bool operator==(const WideEntry&) const = default;
   bool is_empty() const { return *this == WideEntry{}; }
+  bool is_packed() const { return packed.pack != Block{}; }
+  // For an entry of a wide plane.
+  bool owns_a_pack() const { return epoch == Epoch{} && entry.is_live(); }
+  bool has_data() const { return entry.is_live() || is_packed(); }
+  // The order of a MiB's versions. A packed one lies just under any other of its epoch.
+  uint64_t rank() const { return uint64_t(2) * epoch.value + !is_packed(); }
+  // Where its data is. None for zeros.
+  Block data_block() const { return entry.is_live() ? entry.block() : packed.pack; }
+  uint32_t page_in_block(uint32_t page) const {
+    return is_packed() ? packed.first + (mask & PageMask::of({0, page})).count() : page;
+  }
+};
+
+// A discarded version has every page. So that flag with a smaller mask stands for a packed one.
+struct StoredWideEntry {
+  MapEntry entry;
+  Epoch epoch;
+  PageMask mask;
+
+  static StoredWideEntry of(const WideEntry& wide) {
+    if (!wide.is_packed()) return {wide.entry, wide.epoch, wide.mask};
+    return {MapEntry::discarded(wide.packed.pack),
+            {wide.epoch.value | wide.packed.first << packed_epoch_bits},
+            wide.mask};
+  }
+  WideEntry loaded() const {
+    if (!entry.is_discarded() || mask == PageMask::whole() || entry.block() == Block{})
+      return {entry, epoch, mask};
+    return {.epoch = {epoch.value & last_packed_epoch.value},
+            .mask = mask,
+            .packed = {entry.block(), epoch.value >> packed_epoch_bits}};
+  }
 };
 
 inline constexpr uint32_t wide_leaf_entries = 100;
@@ -65,10 +114,22 @@ struct WideLeaf {
   FileId file;
   std::array<WideEntry, wide_leaf_entries> entries{};
 
-  static void fields(auto& codec, auto& self) { codec(self.file, self.entries); }
+  static void fields(auto& codec, auto& self) {
+    std::array<StoredWideEntry, wide_leaf_entries> stored;
+    std::ranges::transform(self.entries, stored.begin(), StoredWideEntry::of);
+    codec(self.file, stored);
+    if constexpr (requires { self.file = {}; })
+      std::ranges::transform(stored, self.entries.begin(), &StoredWideEntry::loaded);
+  }
   bool is_valid(const Geometry& geometry) const {
     return std::ranges::all_of(entries, [&](const WideEntry& wide) {
-      return wide.is_empty() || (wide.epoch != Epoch{} && wide.entry.is_valid(geometry));
+      if (wide.is_packed()) {
+        return wide.epoch != Epoch{} && geometry.is_data_block(wide.packed.pack) &&
+               wide.packed.has_room_for(wide.mask);
+      }
+      // A pack's own entry has no pages, until its file is deleted.
+      const bool may_lack_an_epoch = wide.mask.is_empty() || wide.entry.is_discarded();
+      return (wide.epoch != Epoch{} || may_lack_an_epoch) && wide.entry.is_valid(geometry);
     });
   }
 };

@@ -11,7 +11,7 @@ namespace {
 PageMask showing_through(const Versions& versions, const Version& version, auto is_seen) {
   PageMask pages = version.mask;
   for (const Version& other : versions) {
-    if (other.epoch > version.epoch && is_seen(other.epoch)) pages = pages - other.mask;
+    if (other.rank() > version.rank() && is_seen(other.epoch)) pages = pages - other.mask;
   }
   return pages;
 }
@@ -49,7 +49,7 @@ bool is_read(const Versions& versions, const Version& version, const Audience& a
 // All who see a version see the same older ones, so any of them will do as `sight`.
 bool lies_over_another(const Versions& versions, const Version& version, const Sight& sight) {
   return std::ranges::any_of(versions, [&](const Version& other) {
-    return other.epoch < version.epoch && sight.has(other.epoch);
+    return other.rank() < version.rank() && sight.has(other.epoch);
   });
 }
 
@@ -63,10 +63,9 @@ const Version* newest_seen(const Versions& versions, const Sight& sight) {
 
 bool sees_a_block(const Versions& versions, const Sight& sight, bool lies_on_a_block) {
   const auto decisive = std::ranges::find_if(versions, [&](const Version& version) {
-    return sight.has(version.epoch) &&
-           (version.entry.is_live() || version.mask == PageMask::whole());
+    return sight.has(version.epoch) && (version.has_data() || version.mask == PageMask::whole());
   });
-  return decisive == versions.end() ? lies_on_a_block : decisive->entry.is_live();
+  return decisive == versions.end() ? lies_on_a_block : decisive->has_data();
 }
 
 std::vector<PageSource> resolve(const Versions& versions, const Sight& sight, PageRun pages) {
@@ -77,7 +76,10 @@ std::vector<PageSource> resolve(const Versions& versions, const Sight& sight, Pa
     if (wanted.is_empty()) break;
     if (!sight.has(version.epoch)) continue;
     for (const PageRun run : (wanted & version.mask).runs()) {
-      sources.push_back({run, version.entry.is_live() ? block : zeros, version.live_block()});
+      sources.push_back({.pages = run,
+                         .kind = version.has_data() ? block : zeros,
+                         .block = version.data_block(),
+                         .shift = int32_t(version.page_in_block(run.first) - run.first)});
     }
     wanted = wanted - version.mask;
   }
@@ -95,7 +97,7 @@ ChangedPages changes_between(const Versions& versions, const Sight& from, const 
       changed = changed | version.mask;
     }
     if (!is_seen) continue;
-    if (!version.entry.is_live()) zeros = zeros | (version.mask - defined);
+    if (!version.has_data()) zeros = zeros | (version.mask - defined);
     defined = defined | version.mask;
   }
   if (!has_origin) zeros = zeros | (PageMask::whole() - defined);
@@ -112,11 +114,11 @@ Collection judge_version(const Versions& versions, const Version& version, const
   const bool hides_data = (viewers.has_origin && guard("origin_counts_as_older")) ||
                           (lies_over_another(versions, version, *audience.sights[0]) &&
                            guard("zeros_stay_over_older_data"));
-  if (!version.entry.is_live() && !hides_data) return {drop};
+  if (!version.has_data() && !hides_data) return {drop};
 
   auto all_see = [&](Epoch epoch) { return audience.all_see(epoch); };
   const Version& target = *std::ranges::find_if(versions, all_see, &Version::epoch);
-  if (target.epoch == version.epoch) return {keep};
+  if (target.rank() == version.rank()) return {keep};
   return {fill, target, showing_through(versions, version, all_see)};
 }
 

@@ -16,8 +16,6 @@ struct Version : WideEntry {
   static Version in_plane_0(MapEntry live) { return {{live, {}, PageMask::whole()}, {}}; }
 
   bool operator==(const Version&) const = default;
-  // None if its pages are zeros.
-  Block live_block() const { return entry.is_live() ? entry.block() : Block{}; }
 };
 
 using Versions = std::vector<Version>;  // newest first
@@ -25,8 +23,8 @@ using Versions = std::vector<Version>;  // newest first
 // Null if it sees none.
 const Version* newest_seen(const Versions& versions, const Sight& sight);
 
-// Whether it sees a live block, with any mask, that no newer MiB of zeros hides. In a clone, all
-// versions may lie on a block of the origin's.
+// Whether it sees a version with data, with any mask, that no newer MiB of zeros hides. In a clone,
+// all versions may lie on a block of the origin's.
 bool sees_a_block(const Versions& versions, const Sight& sight, bool lies_on_a_block = false);
 
 // Where a run of pages comes from.
@@ -41,6 +39,7 @@ struct PageSource {
   Kind kind;
   Block block{};
   uint32_t zeros_from = block_bytes;  // the byte of the MiB at which a clone's origin ends
+  int32_t shift = 0;                  // by how many pages they lie further on in the block
 };
 
 // Takes each page from the newest version that has it and that `sight` sees. In order of pages.

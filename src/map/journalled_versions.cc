@@ -12,7 +12,10 @@ bool visit_versions(JournalledMap& map, ThreadId thread, LogicalBlock logical, M
                     auto visit) {
   const Unpublished& unpublished = map.unpublished();
   if (unpublished.last_plane() == Plane{}) {
-    if (!map.visit_wide_entries(thread, logical, visit)) return false;
+    auto if_a_version = [&](const WideEntry& wide, Plane plane) {
+      if (wide.epoch != Epoch{}) visit(wide, plane);
+    };
+    if (!map.visit_wide_entries(thread, logical, if_a_version)) return false;
   } else {
     for (Plane plane = std::max(Plane{map.root().planes}, unpublished.last_plane());
          plane != Plane{}; --plane.value) {
@@ -58,14 +61,14 @@ std::optional<Location> JournalledMap::locate_in_versions(const Sight& sight, Th
   std::optional<Version> newest;
   const bool is_loaded =
       visit_versions(*this, thread, logical, *base, [&](const WideEntry& version, Plane plane) {
-        if (newest && newest->epoch > version.epoch) return;
+        if (newest && newest->rank() > version.rank()) return;
         if (intent == Intent::read && (version.mask & wanted).is_empty()) return;
         if (sight.has(version.epoch)) newest = Version{version, plane};
       });
   if (!is_loaded) return Location{needs_core};
   if (intent == Intent::read) {
     if (!newest && origin_) return origin_->locate(thread, logical, pages);
-    if (newest && !newest->mask.has(pages)) return Location{scattered};
+    if (newest && (!newest->mask.has(pages) || newest->is_packed())) return Location{scattered};
     return newest && newest->entry.is_live() ? Location{block, newest->entry.block()}
                                              : Location{hole};
   }
@@ -86,7 +89,7 @@ std::optional<Versions> JournalledMap::find_versions(ThreadId thread, LogicalBlo
   Versions found;
   auto add = [&](const WideEntry& entry, Plane plane) { found.push_back({entry, plane}); };
   if (!visit_versions(*this, thread, logical, *base, add)) return std::nullopt;
-  std::ranges::sort(found, std::greater(), &Version::epoch);
+  std::ranges::sort(found, std::greater(), &Version::rank);
   return found;
 }
 
@@ -165,7 +168,8 @@ Version JournalledMap::open(LogicalBlock logical, const NewVersion& version, Hel
   // Readers on other hosts rely on this: see record_effect.h.
   ATSFS_ASSERT(version.epoch >= root().newest_epoch);
   for (const Version& other : loaded_versions(logical)) {
-    ATSFS_ASSERT(other.epoch != version.epoch && other.plane != version.plane);
+    ATSFS_ASSERT((other.epoch != version.epoch || other.is_packed()) &&
+                 other.plane != version.plane);
   }
   commit({.change = Change::open,
           .plane = version.plane,
@@ -198,7 +202,9 @@ void JournalledMap::record_a_promise(JournalRecord record) {
 
 bool JournalledMap::drop(LogicalBlock logical, const Version& version, HeldRegion* region) {
   ATSFS_ASSERT(!version.entry.is_discarded());
-  const bool has_changed = std::ranges::count(loaded_versions(logical), version) == 0;
+  const bool has_changed = version.plane == Plane{}
+                               ? std::ranges::count(loaded_versions(logical), version) == 0
+                               : loaded_entry(version.plane, logical) != version;
   if (has_changed && guard("only_an_unchanged_version_is_dropped")) return false;
   commit(record_about(Change::drop, logical, version), region);
   return true;

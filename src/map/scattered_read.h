@@ -9,7 +9,7 @@
 namespace atsfs {
 
 // Runs `read(block, offset, buffers)` for each run of pages that is in a block, all at once, and
-// fills in the rest with zeros.
+// fills in the rest with zeros. That offset is right only within its MiB.
 template <typename Read>
 Task<Status> read_scattered(Runtime& runtime, std::vector<PageSource> sources, uint64_t offset,
                             Buffers into, Read read) {
@@ -23,7 +23,7 @@ Task<Status> read_scattered(Runtime& runtime, std::vector<PageSource> sources, u
     const uint64_t zeros = is_block ? std::clamp(start + source.zeros_from, from, to) : from;
     if (from < zeros) {
       const Buffers part = slices.emplace_back(slice(into, from - offset, zeros - from));
-      group.spawn(read(source.block, from, part));
+      group.spawn(read(source.block, from + int64_t(source.shift) * page_bytes, part));
     }
     if (zeros < to) fill_with_zeros(slice(into, zeros - offset, to - zeros));
   }

@@ -61,7 +61,9 @@ bool VersionedIo::has_data(LogicalBlock logical, PageRun pages) {
 std::optional<Version> VersionedIo::private_version(LogicalBlock logical) {
   const Versions versions = map_.loaded_versions(logical);
   const Version* newest = newest_seen(versions, epochs_.images_sight());
-  return newest && epochs_.is_private(newest->epoch) ? std::optional(*newest) : std::nullopt;
+  if (!newest || (newest->is_packed() && guard("packed_version_is_never_private")))
+    return std::nullopt;
+  return epochs_.is_private(newest->epoch) ? std::optional(*newest) : std::nullopt;
 }
 
 Result<bool> VersionedIo::add_private_block(LogicalBlock logical) {

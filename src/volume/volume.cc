@@ -54,6 +54,7 @@ struct Volume::Parts {
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.inherited_files) {
     context.growth_gate = options.growth_gate;
+    context.fewest_to_pack = options.fewest_to_pack;
     context.check_name =
         std::bind_front(check_keeps_its_name, std::ref(session), std::ref(directories));
   }

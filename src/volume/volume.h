@@ -46,6 +46,8 @@ struct MountOptions {
   bool fills_its_journal = false;  // unless it is to zero nothing ahead: see redo/ring_filler.h
   bool mends = false;              // see mend/mender.h; only a test leaves damage alone
   bool converts = false;           // so it may join a volume of an older format: see conversion.h
+  // Fewer small versions are not worth a pack, which may also need two blocks for a plane.
+  uint32_t fewest_to_pack = 16;
   // Only a test plays another version.
   std::string version = version_of_this_program();
   Features known_features = Features::of_this_program();

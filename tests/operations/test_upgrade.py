@@ -95,7 +95,7 @@ def test_hosts_are_upgraded_one_at_a_time_under_load(make_lab, monkeypatch):
         for guest, host in zip(guests, hosts):
             running.callback(guest.stop)
             guest.run_on(host)
-        features = ["dated_sizes", "merging_down", "leaf_use", "lone_pages", "advice"]
+        features = ["dated_sizes", "merging_down", "leaf_use", "packs", "lone_pages", "advice"]
         assert lab.json("status")["volume"]["features"] == features
         assert set(listed("version").values()) == {lab.atsfs("--version").stdout.split()[1]}
         monkeypatch.setenv(*next(iter(AS_NEWER.items())))  # for whatever starts from now on

@@ -23,7 +23,8 @@ MapEntry entry_in_plane_0(SimulatedCluster& cluster, const RootPage& root, Logic
   return page ? page->entries[logical - first_logical(leaf)] : MapEntry{};
 }
 
-std::map<LogicalBlock, Versions> versions_of(SimulatedCluster& cluster, const RootPage& root) {
+std::map<LogicalBlock, Versions> versions_of(SimulatedCluster& cluster, const RootPage& root,
+                                             std::set<Block>& packs) {
   std::map<LogicalBlock, Versions> all;
   for (Plane plane{1}; plane.value <= root.planes; ++plane) {
     const auto header = peek<PlaneHeader>(cluster, root.header_address(plane), root.file);
@@ -31,13 +32,14 @@ std::map<LogicalBlock, Versions> versions_of(SimulatedCluster& cluster, const Ro
       if (!header->has_leaf(leaf)) continue;
       const auto page = peek<WideLeaf>(cluster, header->leaf_address(leaf), root.file);
       for (uint32_t index = 0; page && index < wide_leaf_entries; ++index) {
-        if (page->entries[index].is_empty()) continue;
+        if (page->entries[index].owns_a_pack()) packs.insert(page->entries[index].entry.block());
+        if (page->entries[index].epoch == Epoch{}) continue;
         all[first_wide_logical(leaf) + index].push_back({page->entries[index], plane});
       }
     }
   }
   for (auto& [logical, versions] : all) {
-    std::ranges::sort(versions, std::greater(), &Version::epoch);
+    std::ranges::sort(versions, std::greater(), &Version::rank);
     const MapEntry base = entry_in_plane_0(cluster, root, logical);
     if (base.is_live()) versions.push_back(Version::in_plane_0(base));
   }
@@ -55,17 +57,25 @@ uint64_t spare_blocks(const Versions& versions, const std::vector<Sight>& sights
       read.insert(source.block);
     }
   }
-  std::set<std::vector<bool>> with_a_block, with_zeros;
+  std::set<std::vector<bool>> with_a_block, with_zeros, packed_on_top;
   uint64_t spare = 0;
   for (const Version& version : versions) {
     std::vector<bool> audience;
     audience.reserve(sights.size());
     for (const Sight& sight : sights) audience.push_back(sight.has(version.epoch));
-    if (!version.entry.is_live()) {
+    const bool is_cloned =
+        std::ranges::any_of(cloned, [&](const Sight& sight) { return sight.has(version.epoch); });
+    // A packed version is merged down for free. Anything else under it needs a block.
+    const bool is_under_a_packed_one = packed_on_top.erase(audience) && !is_cloned;
+    spare += is_under_a_packed_one && version.entry.is_live();
+    awaits_a_block |= is_under_a_packed_one && !version.entry.is_live();
+    if (version.is_packed()) {
+      packed_on_top.insert(audience);
+      spare += !read.contains(version.packed.pack);
+      awaits_a_block |= !is_cloned && with_zeros.contains(audience);
+    } else if (!version.entry.is_live()) {
       with_zeros.insert(audience);
     } else if (!version.mask.is_empty()) {
-      const bool is_cloned =
-          std::ranges::any_of(cloned, [&](const Sight& sight) { return sight.has(version.epoch); });
       const bool is_needed = read.contains(version.entry.block()) &&
                              (is_cloned || with_a_block.insert(audience).second);
       spare += !is_needed;
@@ -92,9 +102,12 @@ void add_file(SimulatedCluster& cluster, const RootPage& root, bool is_linked,
   }
   if (root.is_flattening && is_linked) return;  // its copies are merged once that has ended
   bool awaits_a_block = false;
-  for (const auto& [logical, versions] : versions_of(cluster, root)) {
+  std::set<Block> unused_packs;
+  for (const auto& [logical, versions] : versions_of(cluster, root, unused_packs)) {
     garbage.blocks += spare_blocks(versions, sights, cloned, awaits_a_block);
+    for (const Version& version : versions) unused_packs.erase(version.packed.pack);
   }
+  garbage.blocks += unused_packs.size();
   garbage.collections_due +=
       root.collection_due && !awaits_a_block && !table->has(SnapshotState::closing);
   garbage.branches += table->branches.size();

@@ -41,6 +41,9 @@ constexpr bool has_clones(uint64_t seed) { return seed % 100'000'000 / 2'000'000
 // Its ninth million has clones as well, and guests that make many first writes over older data.
 constexpr bool has_many_promises(uint64_t seed) { return seed % 100'000'000 / 1'000'000 == 98; }
 
+// In its fourth million, which has such guests too, even one small version is worth a pack.
+constexpr bool packs_eagerly(uint64_t seed) { return seed % 100'000'000 / 1'000'000 == 93; }
+
 // In the seventh, hosts have more sessions than their share of keys, and seldom a verdict.
 constexpr bool has_few_keys(uint64_t seed) { return seed % 100'000'000 / 10'000'000 == 6; }
 

@@ -76,6 +76,13 @@ def test_seeds_with_many_promises(first):
     assert summary.totals["seeds"] == 50 and "change_waited_for_an_own" in summary.reached
 
 
+@pytest.mark.parametrize("first", [SNAPSHOTS + 3_000_001, LONG_ERRORS + SNAPSHOTS + 3_000_001])
+def test_seeds_with_packs(first):
+    summary = run_campaign(program(), first, 60, JOBS)
+    assert summary.failures == {}
+    assert summary.totals["seeds"] == 60 and summary.reached["version_packed"] > 5
+
+
 @pytest.mark.parametrize("first", [BAD_SECTORS + 1, LONG_ERRORS + BAD_SECTORS + 1])
 def test_seeds_with_bad_sectors(first):
     summary = run_campaign(program(), first, 200, JOBS)

@@ -168,11 +168,15 @@ class MapPlanner {
     return found->second;
   }
 
+  bool may_keep(const FileFate& file, Block block) const {
+    return claimed_.covers(block) && !(file.gives_up && to_give_up_.contains(block));
+  }
+
   // False if the file cannot keep the block.
   bool claim(FileFate& file, Block block, bool has_data) {
     if (to_give_up_.contains(block))
       claimants.insert(fmt::format("{} (number {})", file.path, file.id.index));
-    if (!claimed_.covers(block) || (file.gives_up && to_give_up_.contains(block))) {
+    if (!may_keep(file, block)) {
       file.lost_data |= has_data;
       return false;
     }
@@ -235,7 +239,8 @@ class MapPlanner {
     bool are_discards_freed;
     EntryCounts& counts;
     size_t& pages_changed;
-    std::set<std::pair<LogicalBlock, Epoch>> versions;  // in the present stretch
+    std::set<std::pair<LogicalBlock, uint64_t>> versions;  // in the present stretch, by rank
+    std::set<Block> packs;                                 // that the file keeps
     Uses uses;
     bool are_uses_wrong = false;
   };
@@ -243,15 +248,35 @@ class MapPlanner {
   // A version that loses its block keeps its mask, so that older data does not show through it.
   WideEntry mended(PlaneWalk& walk, WideEntry version, LogicalBlock logical) {
     if (version.is_empty()) return version;
-    if (!walk.versions.emplace(logical, version.epoch).second) {
+    if (version.is_packed() && !walk.packs.contains(version.packed.pack)) {
+      walk.file.lost_data = true;
+      version.packed = {};
+    }
+    if (version.epoch != Epoch{} && !walk.versions.emplace(logical, version.rank()).second) {
       walk.file.lost_data = true;
       return {};
     }
     if (walk.are_discards_freed && version.entry.is_discarded()) version.entry = {};
     mend_entry(walk.file, version.entry);
-    if (version.entry.is_hole() && version.mask.is_empty()) return {};
+    if (version.entry.is_hole() && (version.mask.is_empty() || version.epoch == Epoch{})) return {};
     walk.counts.add(version, logical);
     return version;
+  }
+
+  // A version may lie in a pack whose entry comes later in the walk.
+  Task<Status> find_packs(PlaneWalk& walk, const Header& header) {
+    for (uint32_t stretch = 0; stretch < max_wide_stretches; ++stretch) {
+      if (header.page.leaf_groups[stretch] == 0) continue;
+      CO_ASSIGN(const auto leaves,
+                co_await read_leaves(wreck_.reader, header, stretch, walk.records));
+      for (const auto& leaf : leaves) {
+        for (const WideEntry& wide : leaf.page.entries) {
+          if (wide.owns_a_pack() && may_keep(walk.file, wide.entry.block()))
+            walk.packs.insert(wide.entry.block());
+        }
+      }
+    }
+    co_return ok();
   }
 
   Task<Status> plan_wide_stretch(PlaneWalk& walk, const Header& header, uint32_t stretch) {
@@ -321,6 +346,9 @@ class MapPlanner {
       if (!(mend_copies(file, header) || has_lost_a_block) || file.is_deleted) continue;
       plan_.put_leaf_or_header(header);
       ++walk.pages_changed;
+    }
+    for (const Header& header : headers) {
+      if (root.page.packings != 0) CO_TRY(co_await find_packs(walk, header));
     }
     for (uint32_t stretch = 0; stretch < max_wide_stretches; ++stretch) {
       walk.versions.clear();

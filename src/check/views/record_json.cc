@@ -38,7 +38,7 @@ struct Render {
   static Json of(Change change) {
     return pick({"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize",
                  "touch", "add_index_block", "free_index_block", "open", "own", "drop", "promise",
-                 "withdraw", "shed"},
+                 "withdraw", "shed", "open_packed"},
                 change);
   }
   static Json of(SnapshotState state) {
@@ -247,7 +247,8 @@ struct Render {
             FIELD(reserved_end),
             FIELD(shrinks),
             FIELD(past_requests),
-            FIELD(use_pages)};
+            FIELD(use_pages),
+            FIELD(packings)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
   static Json of(const PlaneHeader& record) {
@@ -256,7 +257,11 @@ struct Render {
   static Json of(const LeafUse& record) {
     return {FIELD(file), FIELD(last_version), FIELD(groups)};
   }
-  static Json of(const WideEntry& record) { return {FIELD(entry), FIELD(epoch), FIELD(mask)}; }
+  static Json of(const PackPlace& record) { return {FIELD(pack), FIELD(first)}; }
+  static Json of(const WideEntry& record) {
+    if (record.is_packed()) return {FIELD(packed), FIELD(epoch), FIELD(mask)};
+    return {FIELD(entry), FIELD(epoch), FIELD(mask)};
+  }
   static Json of(const WideLeaf& record) { return {FIELD(file), FIELD(entries)}; }
   static Json of(const SnapshotRow& record) {
     return {FIELD(epoch),   FIELD(size),    FIELD(time),  FIELD(identity),

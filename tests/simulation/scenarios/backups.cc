@@ -58,10 +58,10 @@ SCENARIO(a_reader_of_a_snapshot_follows_pages_that_the_collector_has_moved) {
     stage.must(stage.take("new"));
     stage.must(stage.read("new"));
     JournalledMap& map = *stage.image.handle().image().content()->map();
-    const Block block = map.loaded_versions({}).at(is_upwards ? 1 : 0).live_block();
+    const Block block = map.loaded_versions({}).at(is_upwards ? 1 : 0).data_block();
     stage.must(stage.snapshots.remove(stage.life(0), stage.image, "old"));
     stage.wait_until([&] { return map.root().live_blocks == 2; }, "one version is freed");
-    require(map.loaded_versions({}).at(0).live_block() != block, "progress", "it was the other");
+    require(map.loaded_versions({}).at(0).data_block() != block, "progress", "it was the other");
     stage.cluster.array().poke(first_sector(block), Bytes(page_bytes));  // as its next owner would
     stage.must(stage.read("new"), "P11");
     stage.finish({});

@@ -168,10 +168,10 @@ SCENARIO(a_crash_anywhere_in_emptying_a_leaf_and_using_it_again_loses_nothing) {
 
 // Each night has skewed writes and trims, a snapshot and a deletion, and most have a crash in
 // those.
-SCENARIO(thirty_nights_with_crashes_keep_every_snapshot_and_leak_no_block) {
+void run_thirty_nights(ClusterOptions options) {
+  const uint64_t seed = options.seed;
   constexpr size_t kept = 3;
   constexpr std::array<uint64_t, 5> blocks{0, 1, 150, 250, 1700};
-  ClusterOptions options = small_cluster(seed, 2);
   options.is_poisoned = true;
   SnapshotStage stage(options);
   Dice dice(seed);
@@ -213,6 +213,16 @@ SCENARIO(thirty_nights_with_crashes_keep_every_snapshot_and_leak_no_block) {
     }
   }
   stage.finish();
+}
+
+SCENARIO(thirty_nights_with_crashes_keep_every_snapshot_and_leak_no_block) {
+  run_thirty_nights(small_cluster(seed, 2));
+}
+
+SCENARIO(thirty_nights_with_crashes_and_packs_keep_every_snapshot_and_leak_no_block) {
+  ClusterOptions options = small_cluster(seed, 2);
+  options.mount.fewest_to_pack = 1;
+  run_thirty_nights(options);
 }
 
 }  // namespace
