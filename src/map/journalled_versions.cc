@@ -167,9 +167,17 @@ Result<std::optional<Plane>> JournalledMap::make_room_for_a_version(LogicalBlock
 Version JournalledMap::open(LogicalBlock logical, const NewVersion& version, HeldRegion* region) {
   // Readers on other hosts rely on this: see record_effect.h.
   ATSFS_ASSERT(version.epoch >= root().newest_epoch);
+  bool covers_a_packed_one = false;
   for (const Version& other : loaded_versions(logical)) {
+    covers_a_packed_one |= other.is_packed();
     ATSFS_ASSERT((other.epoch != version.epoch || other.is_packed()) &&
                  other.plane != version.plane);
+  }
+  // If there is a snapshot, its deletion or the next one starts a collection.
+  if (covers_a_packed_one && epochs().table().snapshots.empty() &&
+      guard("last_packed_versions_are_collected")) {
+    ++packed_versions_covered_;
+    note_collection_due();
   }
   commit({.change = Change::open,
           .plane = version.plane,

@@ -49,14 +49,14 @@ Task<Status> prepare_for_a_cut(Content& file) {
 // writing to versions that would otherwise count as private.
 Task<Status> seal(Content& file, SnapshotRow row) {
   if (guard("seal_waits_for_older_writes")) co_await file.outwait_earlier_requests();
-  // The versions that it seals may be worth packing.
-  if (file.has(Feature::packs) && file.root().planes > 0 && file.root().newest_epoch >= row.epoch)
-    file.map()->note_collection_due();
+  const bool may_pack =
+      file.has(Feature::packs) && file.root().planes > 0 && file.root().newest_epoch >= row.epoch;
+  if (may_pack) file.map()->amend_root().collection_due = true;
   Status status = co_await file.publish();
   SnapshotTable next = epochs_of(file).table();
   next.snapshots.push_back(std::move(row));
   if (status) status = co_await epochs_of(file).write(std::move(next));
-  if (!status) file.map()->note_collection_due();
+  if (!status || may_pack) file.map()->note_collection_due();
   epochs_of(file).end_cut();
   co_return status;
 }

@@ -50,7 +50,7 @@ std::map<LogicalBlock, Versions> versions_of(SimulatedCluster& cluster, const Ro
 // What a cloned snapshot sees is not merged.
 // One with no pages was left by a failed write, which makes no collection due.
 uint64_t spare_blocks(const Versions& versions, const std::vector<Sight>& sights,
-                      const std::vector<Sight>& cloned, bool& awaits_a_block) {
+                      const std::vector<Sight>& cloned, Epoch present, bool& awaits_a_block) {
   std::set<Block> read;
   for (const Sight& sight : sights) {
     for (const PageSource& source : resolve(versions, sight, PageRun::whole())) {
@@ -71,7 +71,10 @@ uint64_t spare_blocks(const Versions& versions, const std::vector<Sight>& sights
     awaits_a_block |= is_under_a_packed_one && !version.entry.is_live();
     if (version.is_packed()) {
       packed_on_top.insert(audience);
-      spare += !read.contains(version.packed.pack);
+      // What a guest covers later, and no snapshot sees, waits for the next snapshot or deletion.
+      const bool is_left_for_later = sights.size() > 1 && std::ranges::count(audience, true) == 1 &&
+                                     audience[0] && versions[0].epoch >= present;
+      spare += !read.contains(version.packed.pack) && !is_left_for_later;
       awaits_a_block |= !is_cloned && with_zeros.contains(audience);
     } else if (!version.entry.is_live()) {
       with_zeros.insert(audience);
@@ -104,7 +107,7 @@ void add_file(SimulatedCluster& cluster, const RootPage& root, bool is_linked,
   bool awaits_a_block = false;
   std::set<Block> unused_packs;
   for (const auto& [logical, versions] : versions_of(cluster, root, unused_packs)) {
-    garbage.blocks += spare_blocks(versions, sights, cloned, awaits_a_block);
+    garbage.blocks += spare_blocks(versions, sights, cloned, table->epoch, awaits_a_block);
     for (const Version& version : versions) unused_packs.erase(version.packed.pack);
   }
   garbage.blocks += unused_packs.size();

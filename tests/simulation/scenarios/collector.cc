@@ -267,7 +267,10 @@ SCENARIO(a_migration_waits_for_no_collection_and_its_target_goes_on_with_it) {
 // No host knows of the collection, as when a sweep has passed the file by because of that very
 // turn.
 SCENARIO(a_turn_for_a_snapshot_takes_on_the_collection_that_it_finds) {
-  CollectorStage stage(two_hosts(seed));
+  ClusterOptions options = two_hosts(seed);
+  // With packs, the snapshot itself would start one.
+  options.format.features = Features::released() - Features::of(Feature::packs);
+  CollectorStage stage(options);
   TidyQueue& queue = stage.image.handle().image().context().tidy_queue;
   const FileId image = stage.image.id();
   stage.remove_and_hold_the_fill(20ms);

@@ -11,7 +11,7 @@ namespace atsfs::sim {
 namespace {
 
 // In three wide leaves.
-constexpr std::array<uint64_t, 5> blocks{0, 1, 2, 150, 250};
+constexpr std::array<uint64_t, 5> blocks{0, 1, 2, 150, 1750};
 
 // Freed blocks are zeroed at once, so a reader of one notices.
 ClusterOptions packing_hosts(uint64_t seed, ClusterOptions options = {}) {
@@ -78,6 +78,14 @@ class PackStage : public CloneStage {
     must(take(std::move(name)));
     wait_until([&] { return !tripwire.is_armed(); }, "the pack is being written");
   }
+  // Every block that was free is then another file's. Returns that, and where it could not write.
+  std::pair<CheckedFile*, uint64_t> fill_the_volume(size_t host) {
+    referee.note_scarcity();
+    CheckedFile& ballast = create(host, "ballast");
+    uint64_t end = 0;
+    while (cluster.run(ballast.write(end, page_bytes))) end += block_bytes;
+    return {&ballast, end};
+  }
   void refuse(std::function<bool(const san::CommandView&)> is_refused, auto action) {
     referee.note_failing_commands();
     const auto tripwires = cluster.intercept;
@@ -132,14 +140,11 @@ SCENARIO(a_full_volume_merges_packed_versions_and_frees_their_packs) {
   stage.change(1);
   stage.take_and_pack("two");
   require(stage.packed_versions() == 2 * blocks.size(), "progress", "some were not packed");
-  stage.referee.note_scarcity();
-  CheckedFile& ballast = stage.create(seed % 2, "ballast");
-  uint64_t end = 0;
-  while (stage.cluster.run(ballast.write(end, page_bytes))) end += block_bytes;
+  const auto [ballast, end] = stage.fill_the_volume(seed % 2);
   stage.must(stage.remove("one"));
   stage.must(stage.remove("full"));
   stage.must(stage.image.handle().image().context().tidy_queue.announced());
-  stage.must(ballast.write(end, page_bytes), "P7");
+  stage.must(ballast->write(end, page_bytes), "P7");
   stage.await_collection();
   require(stage.map().root().live_blocks == blocks.size(), "P5", "a pack is left");
   stage.read_all({"two"});
@@ -176,6 +181,63 @@ SCENARIO(a_packed_version_that_no_snapshot_sees_is_not_written_to) {
   stage.finish();
 }
 
+// The packed version hides all of the one under it, and so outlives that.
+SCENARIO(a_trim_frees_the_packs_of_a_file_that_has_no_snapshot_left) {
+  PackStage stage(packing_hosts(seed));
+  stage.take_and_pack("day");
+  CheckedFile& clone = stage.clone(0, "clone", "day");
+  stage.holder = &clone;
+  stage.must(clone.set_access(Access::exclusive));
+  for (const char* name : {"one", "two"}) {
+    stage.change(0);
+    stage.must(stage.snapshots.take(stage.life(0), clone, name));
+    stage.await_collection();
+  }
+  delete_snapshots_of(stage, 0, "clone");
+  stage.await_collection();
+  require(stage.packed_versions() == blocks.size(), "progress", "no packed version is left");
+  for (const uint64_t block : blocks)
+    stage.must(clone.zero(block * block_bytes, block_bytes, ZeroMode::punch, true));
+  stage.await_collection();
+  require(stage.map().root().live_blocks == 0, "P5", "a pack is left");
+  stage.read_all({});
+  stage.finish();
+}
+
+// The last version cannot be read, so the pack's own entry lies beyond all that are in it.
+SCENARIO(a_survey_that_a_peer_has_overtaken_frees_no_pack) {
+  PackStage stage(packing_hosts(seed));
+  const Version last = stage.versions_at(blocks.back()).at(0);
+  const LeafIndex its_leaf = wide_leaf_of({uint32_t(blocks.back())});
+  const Sector leaf = stage.map().header(last.plane).leaf_address(its_leaf).copies[0];
+  TidyQueue& queue = stage.image.handle().image().context().tidy_queue;
+  stage.must(stage.image.set_access(Access::none));
+  stage.hold_next([&](Life&, const auto& command) { return reads_from(leaf, 1, command); }, 200ms);
+  stage.must(stage.take("day"));
+  stage.wait_until([&] { return !stage.tripwire.is_armed(); }, "the survey is near its end");
+  TidyQueue::Job& job = queue.jobs().at(stage.image_id);
+  stage.wait_until([&] { return !job.running; }, "its turn is over");
+  job.not_before += 1h;
+
+  stage.holder = &stage.move_to(1);
+  TidyQueue& peers = stage.holder->handle().image().context().tidy_queue;
+  const Sector bad = first_sector(last.entry.block());
+  stage.refuse([&](const auto& command) { return reads_from(bad, 1, command); },
+               [&] {
+                 peers.add(stage.image_id);
+                 stage.cluster.run_for(300ms);
+                 require(stage.packed_versions() == blocks.size() - 1, "progress", "no pack");
+                 stage.faults.crash(stage.life(1));  // which leaves the pack's region to others
+               });
+  stage.wait_for_recovery(stage.life(1));
+  queue.add(stage.image_id);
+  stage.cluster.run_for(5s);
+  stage.fill_the_volume(0);
+  stage.holder = &stage.image;
+  stage.read_all({"full", "day"});
+  stage.finish({});
+}
+
 SCENARIO(packing_undoes_no_overwrite_and_holds_up_none) {
   PackStage stage(packing_hosts(seed));
   stage.take_and_hold_the_pack("day", 500ms);
@@ -210,16 +272,16 @@ SCENARIO(a_pack_that_cannot_be_written_is_given_up) {
   stage.finish({});
 }
 
-// A slow read keeps the shed back until the clone has read its origin's leaves.
 SCENARIO(packing_takes_nothing_from_a_new_clone) {
   PackStage stage(packing_hosts(seed));
-  stage.take_and_hold_the_pack("day", 100ms);
+  stage.take_and_hold_the_pack("day", 1s);
   const auto& cloned = stage.begin(stage.try_clone(0, "clone", "day"));
   stage.wait_until([&] { return cloned.has_value(); }, "the clone is made");
   CheckedFile& clone = stage.open(1, "clone");
   stage.must(clone.set_access(Access::exclusive));
   stage.must(clone.read(0, page_bytes), "P11");
   stage.cluster.run_for(5s);
+  stage.fill_the_volume(0);
   stage.must(clone.read(0, page_bytes), "P11");
   stage.finish({});
 }
@@ -247,9 +309,9 @@ SCENARIO(a_reader_lease_with_leaves_of_two_ages_misses_no_packed_page) {
   PackStage stage(packing_hosts(seed));
   const Plane plane = stage.versions_at(0).at(0).plane;
   const Sector leaf = stage.map().header(plane).leaf_address({}).copies[0];
+  stage.must(stage.image.set_access(Access::none));
   stage.take_and_hold_the_pack("day", 100ms);
   CheckedFile& reader = stage.open(1, "image");
-  stage.must(stage.image.set_access(Access::none));
   stage.must(reader.set_access(Access::shared));
   stage.hold_next(
       [&](Life& sender, const san::CommandView& command) {
