@@ -55,6 +55,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The early answer: a first write over older data in one round trip](early-answer.md)
 - [The collector](collector.md)
 - [Merging the smaller side](merging-down.md)
+- [Packing small versions](packing.md)
 - [A list of the leaves in use](leaves-in-use.md)
 - [Keeping a clone's origin, and flattening](origins.md)
 - [Searching a full volume](full-volume.md)

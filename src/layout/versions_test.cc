@@ -47,7 +47,14 @@ struct State {
   std::string key() const {
     std::array<uint8_t, 2048> bytes;
     Encoder encoder(bytes);
-    encoder(planes, table, contents, cached, cached_branches);
+    auto add = [&](const std::vector<WideEntry>& entries) {
+      std::vector<StoredWideEntry> stored(entries.size());
+      std::ranges::transform(entries, stored.begin(), StoredWideEntry::of);
+      encoder(stored);
+    };
+    add(planes);
+    encoder(table, contents, cached_branches);
+    std::ranges::for_each(cached, add);
     ATSFS_ASSERT(encoder.fits());
     return {bytes.begin(), bytes.end() - encoder.rest().size()};
   }

@@ -51,7 +51,7 @@ def test_the_space_of_deleted_snapshots_comes_back(make_lab, cast, meanwhile):
         for offset in range(night * 9000, blocks * MiB, MiB):
             content[offset:offset + 5000] = str(night).encode() * 5000
     guest.do("os.fsync(f)")
-    wait_for_blocks(lab, 4 * blocks)
+    wait_for_blocks(lab, 2 * blocks + 2)  # two nights' versions are sealed, and each has a pack
 
     lab.atsfs("snapshot", "delete", "--all", source.mount / "disk")
     if meanwhile in ("it stops", "it migrates"):

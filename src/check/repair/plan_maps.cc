@@ -249,7 +249,7 @@ class MapPlanner {
   WideEntry mended(PlaneWalk& walk, WideEntry version, LogicalBlock logical) {
     if (version.is_empty()) return version;
     if (version.is_packed() && !walk.packs.contains(version.packed.pack)) {
-      walk.file.lost_data = true;
+      walk.file.lost_data |= !walk.file.is_deleted;  // a deletion frees packs first
       version.packed = {};
     }
     if (version.epoch != Epoch{} && !walk.versions.emplace(logical, version.rank()).second) {

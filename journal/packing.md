@@ -1,0 +1,51 @@
+# Packing small versions
+
+## The problem
+
+A guest writes 4 KiB into a MiB after a snapshot, and that version takes a whole block. So a day-old snapshot held 256 bytes for each changed byte,
+and a week of 15,000 disks that each touch 1,000 MiB a day would hold 100 TiB.
+
+## The decision
+
+Once a snapshot has sealed a version of up to 64 pages, the [collector](collector.md) copies its pages into a *pack*, a block that up to 256 versions of that file share.
+A guest's write is as it was. [The format](../docs/format.md#packs) gains one record and one counter, under the feature `packs`.
+
+Packing is [a merge down](merging-down.md) into a *twin*: a packed version of the same epoch, which ranks just under the original. So it has that merge's steps, and its model.
+
+| Step | If the host dies just after it |
+|---|---|
+| Raise `packings`, and hide | Nothing has changed. |
+| Read each version twice | The same. |
+| `open` the pack's own entry, which has epoch 0 | No version lies in it, so the next survey frees it. |
+| Write the pack | The same. |
+| `open_packed` each twin, and `own` its other runs in order | The original hides the twin, whole or not. So it is garbage, and the pack is unused once that has gone. |
+| Hide | The same. |
+| `shed` each original that is unchanged, has stayed sealed, and is not pinned by a clone | The original is garbage, and the twin is whole. |
+| Hide, and `drop` it | Done. |
+
+- **A block is still in exactly one entry.** A packed version owns nothing. So freeing a deleted file, the regions' bitmaps and the counts needed no change.
+- **A pack has no count of its versions.** Only the batch that opens it puts any there, so one that a survey finds unused stays unused. The survey's turns can have a peer's whole batch between them, which `packings` shows.
+- **A packed version never changes.** A guest's write goes to a new version, even if no snapshot sees the packed one any more.
+- **A MiB's oldest version is never packed.** Deleting the oldest snapshot then merges the next version down into that block, which needs no space and moves only the changed pages.
+- **Two packed versions are merged by unpacking the newer,** which is an ordinary fill upwards into a new version of its epoch. The result is packed again. On a full volume that waits, and holds up nothing else.
+- **A version can now come back,** by way of a pack, even in the same block. A reader of a snapshot took equal versions for proof that nothing had been freed in between, so it now compares `packings` too.
+- **Fewer than 16 versions are left alone,** and a pass that packs nothing is tried three times. The next snapshot tries again.
+
+## Other designs
+
+| Design | Why not |
+|---|---|
+| Change the entry in place | The old block needs an owner between the change and its free, and an entry has room for one block. |
+| A pack for each leaf, with its count in that leaf | No survey. But a leaf covers 100 MiB, so 1,000 touched MiB of a 40 GiB disk would share 400 packs, and save 2.5 times where this saves 250. |
+| Put small versions into the unused pages of one of them | It needs no free block. But that version may become the guest's own again, and its entry must outlive its epoch's branch. |
+| Pack the oldest version too | A clone's first changes would shrink. But each night's deletion would unpack, fill and pack all that the MiB has gathered: by arithmetic 180 bytes for each changed byte, at 30 pages. |
+| Versions of 64 KiB | 16 bytes for each changed byte at best, with a second allocator on the guest's path. On [traces of ext4](snapshots.md#other-designs) it saved 4 to 86%. |
+| Unpack what no snapshot sees any more | An overwrite would again need no space. But deleting a snapshot would take space. |
+
+## Wrong guesses
+
+- The seal first woke the collector before it wrote the table. The batch then found that the snapshot had not been there when it hid, and shed nothing, so every pack was written twice.
+  No test of content could show that. A mutation that stayed green did.
+- A packed version that no snapshot sees can be covered by a trim, and nothing then started a collection (seed 93000143). Now that does if the file has no snapshot left.
+  If it has one, the pages wait for the next snapshot or deletion: a walk of the map for each such write would cost more than they do.
+- The exhaustive test of versions knows nothing of packs, and there is no Spin model of unpacking.
