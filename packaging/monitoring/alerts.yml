@@ -35,6 +35,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "A path to the LUN is slow or unsteady. See: A path is down"}
+      - alert: AtsfsArrayIsSlow
+        expr: histogram_quantile(0.5, sum by (instance, volume, le) (rate(atsfs_path_command_duration_seconds_bucket[5m]))) > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Most small commands take over 25 ms. See: A slow VM"}
       - alert: AtsfsHostIsSilent
         expr: atsfs_silent_hosts > 0
         labels: {severity: warning}
@@ -75,3 +80,11 @@ groups:
         expr: increase(atsfs_request_failures_total[5m]) > 0
         labels: {severity: warning}
         annotations: {summary: "Requests fail on this host. The daemon's log says why"}
+      - alert: AtsfsBackupsHaveStopped
+        expr: time() - atsfs_backup_round_timestamp_seconds > 36 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "No round of a daily job has ended lately. Run atsfs backup status. See: Back up"}
+      - alert: AtsfsBackupIsTooOld
+        expr: time() - atsfs_backup_last_good_timestamp_seconds > 26 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "The backups of a file keep failing. Run atsfs backup status. See: Back up"}
