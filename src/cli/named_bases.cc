@@ -32,14 +32,6 @@ Result<std::string> read_name_of_base(const std::filesystem::path& image) {
   return name;
 }
 
-Result<SavedBase> as_of_now(const NamedBase& base) {
-  ASSIGN(const Json answer,
-         call_through_restarts(base.path, {{"command", "last_ticket"}, {"inode", base.inode}}));
-  ASSIGN(const uint32_t written_in, field<uint32_t>(answer, "written_in"));
-  // A writer may have begun since the guest ended.
-  return SavedBase{base.inode, {answer.value("is_held", true) ? 0 : written_in + 1}};
-}
-
 }  // namespace
 
 // A guest can write any header into its raw disk, so nothing is opened beyond this volume, and a
