@@ -25,10 +25,10 @@ bool is_abandoned(const MountEntry& mount) {
 }
 
 // A later mount may get the same number, but this file stays with the connection that it was
-// opened for, and reads as empty once that has gone.
+// opened for, and reads as empty once that has gone. It can be read only once.
 bool exists(const FileDescriptor& setting) {
   char digit = 0;
-  return pread(setting.number(), &digit, 1, 0) == 1;
+  return read(setting.number(), &digit, 1) == 1;
 }
 
 }  // namespace
@@ -41,7 +41,7 @@ void run_warden(const MountEntry& mount) {
   if (!abort || !setting || recv(STDIN_FILENO, &byte, 1, MSG_DONTWAIT) >= 0) return;
   if (TEMP_FAILURE_RETRY(read(STDIN_FILENO, &byte, 1)) != 0) return;
   for (Duration left = longest_watch; !is_abandoned(mount); left -= gap_between_looks) {
-    if (left <= 0s || !exists(*setting)) return;
+    if (left <= 0s) return;
     std::this_thread::sleep_for(gap_between_looks);
   }
   const std::vector<FileDescriptor> of_exports = mount.open_aborts_of_exports();
