@@ -35,8 +35,8 @@ Result<std::string> read_name_of_base(const std::filesystem::path& image) {
 }  // namespace
 
 // A guest can write any header into its raw disk, so nothing is opened beyond this volume, and a
-// file whose name says that it is raw is not read. A name that leads nowhere has the inode 0.
-Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool with_absent) {
+// file whose name says that it is raw is not read. A name that is not followed has the inode 0.
+Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool with_unfollowed) {
   struct stat top, status;
   if (stat(image.c_str(), &top) != 0) return fail_with_errno(Code::io, "{}", image.string());
   std::vector<NamedBase> bases;
@@ -44,14 +44,15 @@ Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool wit
     ASSIGN(const std::string name, read_name_of_base(image));
     image = image.parent_path() / name;
     if (name.empty()) return bases;
-    if (stat(image.c_str(), &status) != 0) {
-      if (errno == EIO || errno == EAGAIN) return fail_with_errno(Code::io, "{:?}", image.string());
-      if (errno == ENOENT && with_absent && !name.contains(':')) bases.push_back({image, 0});
+    const bool is_there = stat(image.c_str(), &status) == 0;
+    if (!is_there && (errno == EIO || errno == EAGAIN))
+      return fail_with_errno(Code::io, "{:?}", image.string());
+    if (!is_there || status.st_dev != top.st_dev || !S_ISREG(status.st_mode) ||
+        status.st_ino == top.st_ino ||
+        std::ranges::count(bases, status.st_ino, &NamedBase::inode) > 0) {
+      if (with_unfollowed) bases.push_back({image, 0});
       return bases;
     }
-    if (status.st_dev != top.st_dev || !S_ISREG(status.st_mode) || status.st_ino == top.st_ino ||
-        std::ranges::count(bases, status.st_ino, &NamedBase::inode) > 0)
-      return bases;
     bases.push_back({image, status.st_ino});
   }
   return bases;
@@ -61,10 +62,7 @@ Result<std::string> list_bases(const std::string& image, const std::string& know
   ASSIGN(const std::vector<NamedBase> named, named_bases(image, which == Listed::only_snapshots));
   ASSIGN(const std::vector<SavedBase> seen, parse_bases(known));
   std::string text;
-  for (const SavedBase base : seen) {
-    if (which == Listed::all || std::ranges::count(named, base.inode, &NamedBase::inode) > 0)
-      text += to_string(base);
-  }
+  for (const SavedBase base : seen) text += to_string(base);
   for (const NamedBase& base : named) {
     if (SnapshotId::is_inode_number(base.inode)) {
       text += to_string(SavedBase{base.inode, {}});

@@ -11,8 +11,7 @@ namespace atsfs::cli {
 
 enum class Listed {
   all,             // what the daemon has listed, and the snapshots that the headers name
-  named_only,      // likewise, but no medium
-  only_snapshots,  // the guest has ended, so it fails if they name a file that can change
+  only_snapshots,  // the guest has ended, so it fails if they name anything else
 };
 
 struct NamedBase {
@@ -21,7 +20,8 @@ struct NamedBase {
 };
 
 // The nearest first.
-Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool with_absent = false);
+Result<std::vector<NamedBase>> named_bases(std::filesystem::path image,
+                                           bool with_unfollowed = false);
 
 // The end of a ticket's text (guest/saved_bases.h). `known` is the daemon's.
 Result<std::string> list_bases(const std::string& image, const std::string& known, Listed which);

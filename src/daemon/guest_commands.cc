@@ -123,7 +123,19 @@ std::string bases_of(Daemon& daemon, Process guest, FileId disk) {
   return text;
 }
 
-// Unless it is asked for the path, it answers from memory, so it works while the LUN does not.
+Task<Result<std::string>> without_media(std::shared_ptr<Volume> volume, std::string bases) {
+  CO_ASSIGN(const std::vector<SavedBase> all, parse_bases(bases));
+  std::string text;
+  for (const SavedBase base : all) {
+    const FileId file = FileId::from_inode_number(base.inode);
+    const Result<std::string> mark = co_await volume->get_xattr(file, "user.atsfs.rewritable");
+    if (mark != "1") text += to_string(base);
+  }
+  co_return text;
+}
+
+// Unless it is asked for the path or to leave media out, it answers from memory, so it works while
+// the LUN does not.
 Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
   CO_ASSIGN(const FileId file, file_in(request));
   Json path;
@@ -171,6 +183,10 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     guest["is_unsaved"] = unsaved.contains(process);
     guest["written_in"] = stopped.contains(process) ? Json() : written_in[process];
     guests.push_back(std::move(guest));
+  }
+  for (Json& guest : guests) {
+    if (!field<bool>(request, "no_media").value_or(false)) break;
+    CO_ASSIGN(guest["bases"], co_await without_media(daemon->volume(), guest.value("bases", "")));
   }
   co_return Json{{"guests", guests}, {"path", path}, {"vouched_for", daemon->vouchers().has(file)}};
 }

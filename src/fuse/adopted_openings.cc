@@ -39,7 +39,8 @@ Task<bool> AdoptedOpenings::tend(FoundProcess& found) {
   inodes.reserve(inherited_.size());
   for (const SnapshotId snapshot : inherited_) inodes.push_back(snapshot.inode_number());
   const auto counts = co_await count_descriptors(runtime_, found, device_, inodes);
-  if (!counts) co_return true;
+  is_blind_ |= found.is_closed_to_us;
+  if (!counts || is_blind_) co_return true;
   Openings own = openings();
   std::erase_if(own, [&](const auto& each) { return each.second.guest != found.process; });
   bool needs_any = false;
@@ -84,7 +85,8 @@ Task<bool> AdoptedOpenings::hold_all() {
 }
 
 Task<bool> AdoptedOpenings::tend() {
-  if (!sees_every_process() || !guard("daemon_sees_every_process")) co_return co_await hold_all();
+  is_blind_ |= !sees_every_process() || !guard("daemon_sees_every_process");
+  if (is_blind_) co_return co_await hold_all();
   if (!to_search_ && !inherited_.empty()) to_search_ = co_await find_processes(runtime_);
   std::vector<FoundProcess> left, searched = to_search_.value_or(left);
   for (FoundProcess& found : searched) {
@@ -92,11 +94,14 @@ Task<bool> AdoptedOpenings::tend() {
     if (must_look_again) left.push_back(found);
   }
   to_search_ = left;
+  if (is_blind_) co_return co_await hold_all();
+  // What an earlier daemon holds for processes that it could not see stays until all have answered.
+  const bool has_searched_all = std::ranges::all_of(left, &FoundProcess::has_answered);
   const Openings all = openings();
   for (const auto& [opening, saved] : all) {
     const bool is_needed = std::ranges::count(inherited_, saved.snapshot) > 0 &&
                            std::ranges::count(left, saved.guest, &FoundProcess::process) > 0;
-    if (opening >= first_adopted && !is_needed) co_await holds_.drop(opening);
+    if (opening >= first_adopted && !is_needed && has_searched_all) co_await holds_.drop(opening);
   }
   co_return !left.empty();
 }

@@ -30,6 +30,7 @@ class AdoptedOpenings {
   const SnapshotNodes& nodes_;
   SnapshotHolds& holds_;
   const dev_t device_;
+  bool is_blind_ = false;
   std::vector<SnapshotId> inherited_;
   std::optional<std::vector<FoundProcess>> to_search_;
 };

@@ -19,10 +19,12 @@ struct Look {
   std::string descriptors;
   dev_t device;
   DescriptorCounts counts;
+  bool is_denied = false;
 
-  // In a child. A process that has ended, or that we may not trace, shows nothing.
+  // In a child. A process that has ended shows nothing.
   int run() {
     const FileDescriptor directory(open(descriptors.c_str(), O_RDONLY | O_DIRECTORY));
+    is_denied = !directory && errno != ENOENT && errno != ESRCH;
     alignas(dirent64) std::array<char, 4096> entries;
     for (ssize_t length; (length = getdents64(directory.number(), &entries, entries.size())) > 0;) {
       for (ssize_t offset = 0; offset < length;) {
@@ -36,7 +38,11 @@ struct Look {
 
   void note(int directory, const char* name) {
     struct statx status;
-    if (statx(directory, name, AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return;
+    if (statx(directory, name, AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
+      char letter = 0;  // a stranger's FUSE mount denies us too, but shows the link
+      is_denied |= readlinkat(directory, name, &letter, 1) < 0 && errno != ENOENT && errno != ESRCH;
+      return;
+    }
     if (makedev(status.stx_dev_major, status.stx_dev_minor) != device) return;
     if (const auto found = counts.find(status.stx_ino); found != counts.end()) ++found->second;
   }
@@ -51,7 +57,7 @@ bool sees_every_process() {
     return stat(link, &status) == 0 && status.st_ino == number;
   };
   return geteuid() == 0 && is_in("/proc/self/ns/pid", first_of_processes) &&
-         is_in("/proc/self/ns/user", first_of_users);
+         is_in("/proc/self/ns/user", first_of_users) && access("/proc/1", F_OK) == 0;
 }
 
 Task<std::vector<FoundProcess>> find_processes(Runtime& runtime) {
@@ -81,6 +87,8 @@ Task<std::optional<DescriptorCounts>> count_descriptors(Runtime& runtime, FoundP
   for (const uint64_t inode : inodes) look->counts[inode] = 0;
   const std::function<int()> run = [look] { return look->run(); };
   if (co_await ask_a_child(runtime, patience, run) != 0) co_return std::nullopt;
+  found.has_answered = true;
+  found.is_closed_to_us = look->is_denied;
   co_return look->counts;
 }
 

@@ -1,5 +1,6 @@
 """The ticket of a guest without libvirt also says how the files stood that it only read on that volume."""
 
+import os
 import subprocess
 
 import pytest
@@ -172,6 +173,25 @@ def test_a_guest_that_has_ended_gets_no_ticket_if_its_base_can_have_changed(cast
     assert not asked.stdout and "nothing shows how that stood" in asked.stderr
 
 
+@pytest.mark.parametrize("way", ["protocol", "other storage"])
+def test_a_name_that_cannot_be_followed_hides_no_base(cast, way):
+    lab = cast.lab(hosts=1)
+    base = create(lab.hosts[0].mount / "base")
+    top = overlay(base.with_name("top"), f"file:{base}")
+    if way == "other storage":
+        run("qemu-img", "rebase", "-u", "-b", overlay(lab.directory / "middle", base), "-F", "qcow2", top)
+    for each in base, top:
+        lab.wait_for_release(each.name)
+    guest = cast.qemu(blockdev(top, "qcow2"))
+    assert guest.writes("A", MiB)
+    save(guest, lab.directory / "saved")
+    ticket = lab.atsfs("ticket", top, "--no-media").stdout.strip()
+    guest.quit()
+    assert "nothing shows how that stood" in lab.atsfs("ticket", top, "--last", check=False).stderr
+    change(lab, base)
+    assert "/base, which has changed" in complaint(lab, top, ticket)
+
+
 def test_a_snapshot_that_is_made_again_is_another_base(cast):
     lab = cast.lab(hosts=1)
     gold = create(lab.hosts[0].mount / "base").with_name("base@gold")
@@ -186,7 +206,7 @@ def test_a_snapshot_that_is_made_again_is_another_base(cast):
     assert "not one that this guest has had" in complaint(lab, top, ticket)
 
 
-def test_a_medium_can_be_left_out(cast):
+def test_a_medium_can_be_left_out_if_it_is_marked(cast):
     lab = cast.lab(hosts=1)
     base, top = chain(lab)
     medium = create(base.with_name("medium"))
@@ -194,9 +214,12 @@ def test_a_medium_can_be_left_out(cast):
     guest = cast.qemu(blockdev(top, "qcow2"), "-drive", f"if=none,id=cd,file={medium},format=raw,read-only=on",
                       "-device", "virtio-blk-pci,drive=cd")
     assert guest.writes("A", MiB)
-    whole, part = (lab.atsfs("ticket", top, "--process", guest.process.pid, *more).stdout.strip()
-                   for more in ([], ["--no-media"]))
+    ask = "ticket", top, "--process", guest.process.pid, "--no-media"
+    whole = lab.atsfs(*ask).stdout.strip()
+    os.setxattr(medium, "user.atsfs.rewritable", b"1")
+    part = lab.atsfs(*ask).stdout.strip()
     guest.quit()
+    os.removexattr(medium, "user.atsfs.rewritable")
     change(lab, medium)
     assert "/medium, which has changed" in complaint(lab, top, whole) and not complaint(lab, top, part)
     change(lab, base)

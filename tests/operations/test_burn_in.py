@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from kernel_host import MAP, KernelHost
 from lab import Host
 from lio import Lio
 from processes import program, wait_until
@@ -250,3 +251,19 @@ def test_it_passes_on_other_arrays_with_given_names(cast, tmp_path, make_san, ar
     else:
         url = make_san(preset="limited", reservations="name").url
     BurnIn(cast, tmp_path, url, options=["--json", "--initiator-name", "iqn.2027-01.com.example:{host}"]).passes()
+
+
+@pytest.mark.parametrize("lies, verdict", [(False, "passed"), (True, "failed")], ids=["sound", "lying"])
+def test_a_host_on_kernel_paths_takes_part(cast, tmp_path, make_san, lies, verdict):
+    san = make_san(portals=2, window="15s", size="512M")
+    if lies:
+        san.fault("ignore-keys", host="linux")
+    host = KernelHost(tmp_path)
+    cast.enter_context(host.guest).wait_until_ready()
+    for url in san.urls:
+        host.log_in(url)
+    host.make_map()
+    run = BurnIn(cast, tmp_path, san.url, started=1)
+    _, said = host.attempt(f"atsfs burn-in {MAP} --hosts 2 --host linux --for 1s 2>&1", timeout=600)
+    assert f"Verdict: {verdict}." in said, said
+    assert {failure["check"] for failure in run.report(verdict)["failures"]} == ({"fenced_write"} if lies else set())

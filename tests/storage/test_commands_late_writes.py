@@ -1,6 +1,10 @@
 """The table of src/device/observers_names.h."""
 
+import contextlib
+import socket
 import subprocess
+import threading
+from urllib.parse import urlsplit
 
 import pytest
 from separate_machine import NAME
@@ -43,7 +47,32 @@ def test_no_write_lands_that_a_command_left(make_story, array):
     assert late_writes_of_a_killed_format(make_story(array)) == []
 
 
-@pytest.mark.parametrize("program_of_the_spare", ["mount", "check"])
+def losing_one_login(story, url):
+    """A URL through which the first login under a port's name is hung up on."""
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if b":observer:at-" in data and not has_lost_one.is_set():
+                    has_lost_one.set()
+                    break
+                sink.sendall(data)
+        for each in source, sink:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while ends := (server.accept()[0], socket.create_connection(("127.0.0.1", port))):
+                for pair in ends, ends[::-1]:
+                    threading.Thread(target=pump, args=pair, daemon=True).start()
+
+    has_lost_one, port = threading.Event(), urlsplit(url).port
+    server = story.cast.enter_context(socket.create_server(("127.0.0.1", 0)))
+    threading.Thread(target=serve, daemon=True).start()
+    return url.replace(f":{port}/", f":{server.getsockname()[1]}/")
+
+
+@pytest.mark.parametrize("program_of_the_spare", ["mount", "check", "check that loses a login"])
 @pytest.mark.parametrize("array", ["port", "initiator"])
 def test_nor_one_that_was_left_under_the_name_of_3b9bbe59s_commands(make_story, array, program_of_the_spare):
     """A daemon plays that command, since it writes under any name, and an eviction removes its key."""
@@ -55,7 +84,8 @@ def test_nor_one_that_was_left_under_the_name_of_3b9bbe59s_commands(make_story, 
     if program_of_the_spare == "mount":
         story.spare().start(wait=False)
     else:
-        command = subprocess.Popen([story.owner().program, "check", story.urls[1], "--initiator-name",
+        url = story.urls[1] if program_of_the_spare == "check" else losing_one_login(story, story.urls[1])
+        command = subprocess.Popen([story.owner().program, "check", url, "--initiator-name",
                                     NAME.format("kvm1")], stdout=subprocess.DEVNULL)
         story.cast.callback(command.wait)
         story.cast.callback(command.kill)

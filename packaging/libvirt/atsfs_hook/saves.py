@@ -22,6 +22,7 @@ from .domains import Mark
 MAGIC = b"LibvirtQemudSave"
 HEADER = struct.Struct("=16s4xI68x")  # the magic, and the length of the XML, a cookie and room for changes
 ROOM = 64 * 1024
+LONGEST = 16 << 20  # more than libvirt allows; a guest's disk may begin with any header
 
 
 class Save(NamedTuple):
@@ -61,7 +62,7 @@ def save_in(path: Path, uuid: str | None) -> Save | None:
     with contextlib.suppress(OSError, struct.error, ElementTree.ParseError), path.open("rb") as file:
         magic, length = HEADER.unpack(file.read(HEADER.size))
         if magic == MAGIC:
-            used = file.read(length).rstrip(b"\0")
+            used = file.read(min(length, LONGEST)).rstrip(b"\0")
             xml = used.partition(b"\0")[0]
             if (domain := ElementTree.fromstring(xml)).findtext("uuid") == uuid:
                 return judge(domain, xml, length - len(used) - 1)

@@ -74,6 +74,7 @@ Result<int> run(const Options& options) {
   }
   if (options.last) return print_last(options, request);
   request["for_a_save"] = !options.process;
+  request["no_media"] = options.no_media;
   ASSIGN(const Json answer, call_through_restarts(options.image, request));
   ASSIGN(auto guests, field<std::vector<Json>>(answer, "guests"));
   ASSIGN(const Json guest, choose_guest(std::move(guests), options));
@@ -90,8 +91,7 @@ Result<int> run(const Options& options) {
         "it first, without QEMU's background-snapshot. For a migration, add --process",
         process, options.image);
   }
-  ASSIGN(const std::string bases, list_bases(options.image, guest.value("bases", ""),
-                                             options.no_media ? Listed::named_only : Listed::all));
+  ASSIGN(const std::string bases, list_bases(options.image, guest.value("bases", ""), Listed::all));
   return print(options, *ticket + bases, process);
 }
 
@@ -108,7 +108,7 @@ Action define(CLI::App& app) {
       ->excludes("--process");
   app.add_flag(
       "--no-media", options->no_media,
-      "Of the files that the guest only reads, cover only backing files that headers name");
+      "Leave out the files whose attribute user.atsfs.rewritable is 1, which may be made anew");
   app.add_flag("--json", options->json, "Print JSON");
   add_examples(app, {"atsfs ticket /srv/vms/web.raw >/var/saved/web.ticket",
                      "atsfs ticket /srv/vms/web.raw@monday"});
