@@ -227,7 +227,7 @@ The reviewers and testers that the journal mentions were models.
 - [The promises, checked in January 2027](reviews/promise-check-2027-01.md)
 - [The scripts that showed the bugs of c8361e0, run again](reviews/scripts-of-c8361e0.md)
 - [The changed histories, and the campaign of migrations](reviews/changed-histories-and-campaign.md)
-- [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md)
+- [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md), and [three more proofs](reviews/three-more-proofs.md)
 - [The promises, checked with tickets](reviews/promise-check-with-tickets.md)
 - [The promises, checked with snapshots and mending](reviews/promise-check-with-snapshots.md)
 - [The promises, checked with clones, early answers and suspensions](reviews/promise-check-with-clones.md)

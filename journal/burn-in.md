@@ -1,7 +1,7 @@
 # Proving the promises on somebody else's array
 
 **Result.** `atsfs burn-in` is a host of its own, with no mount. Its hosts take steps together through files on the scratch volume, beside a load that never pauses.
-It passes on our SAN and on LIO's `user` backstore, and catches each of the five lies that we gave the SAN. It has met no hardware. This holds.
+It passes on our SAN and on LIO's `user` backstore, and catches each of the five lies that we gave the SAN. One emulated host has taken part through kernel paths. It has met no hardware. This holds.
 
 ## The problem
 
@@ -49,7 +49,7 @@ The first run failed a sound array as rolled back. Each life of a host that has 
 
 ## Not built
 
-A host that is killed cannot come back into its run, and a volume of over 256 GiB is not filled. Kernel paths use the same code, but no test runs a burn-in on them.
+A host that is killed cannot come back into its run, and a volume of over 256 GiB is not filled.
 
 ## `atsfs report`
 

@@ -83,6 +83,9 @@ A further reader tried three ways with QEMU's source, and the proof stands.
 **This proof covers only arrays that refuse a second name.** Everywhere else a host need not know: each observer now first tries `NAME:observer:at-PORT`, which that release never used, and if that is admitted it gives `NAME:observer` no key.
 The arrays in question must admit that name anyway, before any command can write. It costs every command with a given name four more logins, of which one fails on an array with a list; LIO is spared them.
 Test: `test_nor_one_that_was_left_under_the_name_of_3b9bbe59s_commands`.
+A probe that is hung up on counts as a refusal only the third time, between logins that work.
+**For the rest no host can know, but it could refuse,** as [a reviewer showed](reviews/three-more-proofs.md): give `NAME:observer` no key until each machine has the operator's word, or the other name. So L196 stays a bug.
+That is not built. It would stop the first mount of every new host on every array with a list, and the rejoin of each upgraded one, for writes that must have waited since 3b9bbe59.
 A reset of the LUN before each registration was considered too. It would disturb every host at every command, and does not reach a write that is still in a socket.
 
 This is L196. That release's commands wrote as `NAME:observer`, and recorded nothing of their sessions. In history A such a command ended in order. In B it was killed, its key has been removed since, and its writes wait at a portal that this machine does not reach.
@@ -92,33 +95,22 @@ Nor can the array's kind be learned without registering. In A this machine must 
 A conversion asks for the operator's word once, but a volume that ed8c2640 has upgraded is never converted, and a later refusal would come after the harm.
 **It assumes** that the initiator names which the manual has told operators to admit must go on working. A new name for every command would end it, and would lock every array with a list of initiators until that was changed.
 
-## A save that has been given a later guest's XML
+## A save with no stamp that has been given a later guest's XML
 
-This is L370. In history A a guest is saved, and restored. In B an older save of that domain is given A's XML by `save-image-define`, and restored, and its first XML was as long as A's.
-We read that call in libvirt's commit 06bdb1b6. It keeps the header, the cookie and the stream, formats the XML as a save does, and calls no hook.
+This is what is left of L370. Our first proof covered every save, and [was refuted](reviews/three-more-proofs.md): the header has unused bytes, and a save is open while QEMU waits for its unlock. So [saves are now stamped](bugs/restore-with-a-later-xml.md).
 
-- **The files differ only in QEMU's stream,** which has nothing of ours for a disk that is a file. The calls to the hook and to the daemons are the same.
-- **Only the length is both ours and kept,** and it is bounded, since the new XML must fit and libvirt limits its size. So some two marks have the same. A counter would put that off, but the rest of the XML changes too, and can undo it.
-- **No mark can be made that only a save keeps.** Both a save and that call pass the XML through libvirt's parser.
-- **Nothing can be noted of the stream as it is made.** No hook runs then or is told the file, and the destination may be a pipe. To watch libvirt's descriptors would be a guess that misses a quick save, which would then be refused.
-- **The file's times prove nothing,** since saves are copied between hosts.
-
-The same holds for two saves whose marks are of ed8c2640, which are all equally long.
-With `<genid/>` libvirt itself refuses B, since each start draws a new one (`test_with_a_generation_id_libvirt_itself_refuses_a_later_guests_xml`). No hook can add that to a domain.
-**It assumes** that a save of a domain with no `<genid/>` must be restorable with no further step, also if ed8c2640 marked it or it has been copied.
+A save has no stamp if an earlier version made it, if its guest gave up no disk for it, as on a socket or for a snapshot, or if root could not write it. In history A such a save is restored as it was made.
+In B an older one is given A's XML by `save-image-define`, and its first XML was as long as A's. That call keeps the header, the cookie and the stream, formats the XML as a save does, and calls no hook.
+So the files differ only in QEMU's stream, which has nothing of ours, and their times prove nothing, since saves are copied.
+With `<genid/>` libvirt itself refuses B (`test_with_a_generation_id_libvirt_itself_refuses_a_later_guests_xml`), but no hook can add that to a domain.
+**It assumes** that such saves must be restorable with their tickets checked. To refuse them would leave only `--unchecked`, which admits B too.
 
 ## A base that no ticket covers
 
-This is L330. A bare QEMU has an overlay on other storage, and reads its base on a volume. In history A the base is written, and a guest boots, is saved and is restored. In B an earlier guest was saved before that write, and that one is restored.
-The volume and the daemons see the same in both, if A has the earlier guest too: the memory travels in a file that no host reads, and the guest takes no ticket. So a host must admit both or refuse both.
-
-- **To refuse both** is to refuse every arrival that only reads on a volume, unless it brings a word for each such file. The daemon cannot tell a base from a CD there: QEMU opens, locks and reads them alike, and the header is on other storage, or there is none.
-  That would end migrations of any Proxmox VM that has an ISO on a volume, and the bare ones that the manual says need nothing.
-- **To refuse only once the file has been rewritten** misses a base that is replaced, and still refuses A, and each rightful arrival for ever after an ISO's update.
-- **To refuse the write** would need to know that an overlay exists, which no filesystem does. That write ruins the overlay's own data whether its guest is then restored or booted.
-
-With `--last` or `--no-media` the operator has asked for a ticket that leaves out what no header names, and the same histories apply.
-**It assumes** that a guest which only reads a file on a volume must be able to arrive with no word for it. Test: `test_a_bare_guest_is_not_restored_onto_a_changed_base`.
+This is L330, and it is a choice, not a proof. A bare QEMU has an overlay on other storage, and reads its base on a volume. In history A the base is written, and a guest boots, is saved and is restored. In B an earlier guest was saved before that write, and that one is restored.
+The volume and the daemons see the same in both, so a host must admit both or refuse both. [A reviewer showed](reviews/three-more-proofs.md) that it could refuse both, with no step under libvirt or Proxmox, if media were declared and the hook gave a word for each base.
+That is not built. It needs a word for a process, since guests share their templates, and the hook learns of some bases only after QEMU has opened them. Nor is the bit built by which `--last` would know of a base that no header names.
+So L330 stays a bug. Test: `test_a_bare_guest_is_not_restored_onto_a_changed_base`.
 
 ## An owner's copy has no limit
 

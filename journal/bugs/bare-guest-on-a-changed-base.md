@@ -17,7 +17,10 @@ A review found four more ways, which are closed:
 That list missed a write before `--last` was asked. So `--last` now refuses an image whose header names a file that can change, or none that exists.
 A daemon could have remembered the list of its last guest, but `--last` is also asked on other hosts, and a dying QEMU closes its files in any order.
 
-**What remains.** A guest that writes nothing on the base's volume, for which no word is given at all, and with `--last` or `--no-media` a base that no header names. [No host can know](../what-no-host-can-cure.md#a-base-that-no-ticket-covers).
+[A review](../reviews/three-more-proofs.md) found that a name with a protocol, or a chain through other storage, hid a base from both options. `--last` now refuses any name that it cannot follow.
+`--no-media` no longer goes by the headers: it leaves out only files that are marked rewritable. So a Proxmox VM is now refused if its ISO was replaced while it was hibernated.
+
+**What remains.** A guest that writes nothing on the base's volume, for which no word is given at all, and with `--last` a base that no header names. [Neither cure is built](../what-no-host-can-cure.md#a-base-that-no-ticket-covers).
 
 **Not chosen.**
 

@@ -41,3 +41,16 @@ So every such restore would have been refused, or been given the tickets of anot
 **Cost.** A domain's XML is 2 KiB longer on average, and is marked once more whenever its length changes. A save needs `--unchecked` if it is edited, and was made with `--xml` or within a second of such a change. Only libvirt 9.0 was tested.
 
 **Test.** `test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests` and `test_a_save_whose_own_xml_was_edited_is_restored`.
+
+## A stamp in the header
+
+We took the length for all that was ours to set, and wrote a proof. [A reviewer refuted it](../reviews/three-more-proofs.md) by experiment. The header ends in 56 unused bytes, which `save-image-define` keeps. And QEMU waits for the daemon as it gives up its write lock, while its pipe still leads to the save.
+
+**Fix.** At that unlock, unless the guest is migrating, the daemon notes the files that QEMU's pipes lead to. At `stopped` the hook writes a digest of the save's own mark into the last 16 of those bytes. A stamped save is restored only with a mark of that digest, whatever its length.
+A save with no stamp is judged by its length as before, so nothing rightful is newly refused. Should a later libvirt use those bytes, they are not zero, and the hook leaves them.
+
+**Not chosen.** The follower could have watched for the save with no help from the daemon, but would miss a quick one. It could have stamped a snapshot's memory too, but only after `virsh` had returned, and under whoever was copying that file.
+
+**Cost.** A save waits for a look at every process's input, and for one write. The hook now runs code at `stopped`.
+
+**Test.** `test_a_new_save_is_stamped_and_refuses_a_later_xml_of_any_length`.

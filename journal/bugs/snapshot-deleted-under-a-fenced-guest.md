@@ -17,7 +17,7 @@ To refuse the reload was not possible: the mount's options and the saved state a
 but the kernel keeps an unused name for as long as it likes, and dropping that name would detach any mount on it.
 
 **A QEMU that the daemon cannot see** was the last of L150. A node's id now has a bit that says that its openings are saved, so only older daemons' nodes are in doubt, and that needed no new saved state.
-For those, a daemon that is root in the first namespaces searches every process, whatever its name. Any other holds them all until the kernel forgets them, and logs the command that makes it do so.
+For those, a daemon that is root in the first namespaces searches every process, whatever its name. Any other, or one that is denied a process's descriptors, holds them all until the kernel forgets them, and logs the command that makes it do so.
 To hold them all on every host would have deleted the search, but each user of ed8c2640 would then have needed that step before a rotation.
 A write lease would tell exactly whether a file is open, in any namespace, but needs its path, which a node does not keep. Test: `test_it_is_kept_for_any_process_that_has_had_it_open_since_that_daemon`.
 

@@ -128,7 +128,9 @@ Task<Status> Member::write_once_fenced(Device& device, Key key, Instant deadline
                  fmt::format("the array took {} of {} writes from a host whose key it had removed",
                              landed, stubborn_writes));
   }
-  co_return landed + refused > 0 ? ok() : fail(Code::io, "the array failed them for another cause");
+  // A write that lands may still fail, if its flush is refused. The canary shows that.
+  if (landed + refused > 0 || --absence_->attempts == 0) co_return ok();
+  co_return fail(Code::io, "the array failed them for another cause");
 }
 
 Task<Status> Member::persist(Work work) {

@@ -41,6 +41,7 @@ class Member {
   struct Absence {
     Duration least, most;
     Sector canary;
+    int attempts = 3;
   };
   void expect_a_takeover(Absence absence) { absence_ = absence; }
   bool expects_a_takeover() const { return absence_.has_value(); }

@@ -10,6 +10,7 @@
 namespace atsfs::fuse {
 namespace {
 
+constexpr int most_denials = 2;
 constexpr uint64_t first_adopted = uint64_t(1) << 62;  // any other opening has a request's id
 
 dev_t parse_device(const std::string& number) {
@@ -39,8 +40,9 @@ Task<bool> AdoptedOpenings::tend(FoundProcess& found) {
   inodes.reserve(inherited_.size());
   for (const SnapshotId snapshot : inherited_) inodes.push_back(snapshot.inode_number());
   const auto counts = co_await count_descriptors(runtime_, found, device_, inodes);
-  is_blind_ |= found.is_closed_to_us;
-  if (!counts || is_blind_) co_return true;
+  // One that ends during a look is denied us too.
+  is_blind_ |= found.denials >= most_denials && is_alive(found.process);
+  if (!counts || found.denials > 0) co_return true;
   Openings own = openings();
   std::erase_if(own, [&](const auto& each) { return each.second.guest != found.process; });
   bool needs_any = false;

@@ -6,6 +6,7 @@
 #include "machine/control.h"
 #include "machine/daemon_call.h"
 #include "machine/mount_table.h"
+#include "machine/outputs.h"
 
 namespace atsfs {
 namespace {
@@ -13,11 +14,18 @@ namespace {
 constexpr Duration patience_with_a_daemon = 30s, gap_between_calls = 100ms;
 constexpr uint64_t room_for_an_answer = 4 * KiB;
 
-std::ifstream open_list(Process process, std::string_view ending = "") {
+std::filesystem::path path_of_list(Process process, std::string_view ending) {
   const std::filesystem::path directory = runtime_root(0) / "domains";
-  std::ifstream file(directory / fmt::format("{}{}", process.birth, ending));
-  if (!file) file.open(directory / fmt::format("{}-{}{}", process.birth, process.id, ending));
-  return file;
+  const std::string birth = std::to_string(process.birth);
+  std::error_code ignored;
+  const bool is_unique = exists(directory / birth, ignored) ||
+                         exists(directory / fmt::format("{}{}", birth, ending), ignored);
+  return directory / (is_unique ? fmt::format("{}{}", birth, ending)
+                                : fmt::format("{}-{}{}", birth, process.id, ending));
+}
+
+std::ifstream open_list(Process process, std::string_view ending = "") {
+  return std::ifstream(path_of_list(process, ending));
 }
 
 std::optional<std::vector<std::string>> listed_paths(Process process, uint64_t volume_id) {
@@ -44,6 +52,13 @@ Task<Result<Json>> note_given(EventLoop& loop, Json request) {
 }
 
 }  // namespace
+
+Task<> note_save(Runtime& runtime, Process process) {
+  if (!is_libvirts(process)) co_return;
+  const std::filesystem::path note = path_of_list(process, ".save");
+  const std::string outputs = co_await find_outputs(runtime, process);
+  if (!outputs.empty()) std::ofstream(note) << outputs;
+}
 
 Task<Status> announce_disk(Host& host, Process process) {
   std::ifstream file = open_list(process, ".records");

@@ -10,6 +10,7 @@
 //
 // Beside it, NAME.records says where the hook keeps that VM's XML. It is a JSON array of requests
 // for note_given (daemon/record_commands.h), each with the "control_socket" to send it to.
+// NAME.save is the daemon's, for the hook: see note_save().
 #pragma once
 
 #include "guest/host.h"
@@ -19,6 +20,10 @@ namespace atsfs {
 // False for a process that has no such list, and if anything cannot be read.
 Task<bool> is_plugged_in(Volume& volume, Process process, FileId file);
 bool is_libvirts(Process process);  // it has such a list
+
+// Before a guest that is not migrating gives up a disk. If libvirt is saving it, the save is open
+// now, and no hook is ever told its name. So this notes what find_outputs() gives.
+Task<> note_save(Runtime& runtime, Process process);
 
 // Before a guest gets a file to write. A recovery is sure to search only the volumes that have the
 // VM's XML. So unless this mount is one of them, each first notes that its XML may lack a disk.

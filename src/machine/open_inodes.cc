@@ -87,8 +87,8 @@ Task<std::optional<DescriptorCounts>> count_descriptors(Runtime& runtime, FoundP
   for (const uint64_t inode : inodes) look->counts[inode] = 0;
   const std::function<int()> run = [look] { return look->run(); };
   if (co_await ask_a_child(runtime, patience, run) != 0) co_return std::nullopt;
-  found.has_answered = true;
-  found.is_closed_to_us = look->is_denied;
+  found.has_answered |= !look->is_denied;
+  found.denials = look->is_denied ? found.denials + 1 : 0;
   co_return look->counts;
 }
 

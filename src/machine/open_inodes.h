@@ -16,7 +16,7 @@ struct FoundProcess {
   uid_t user = 0;
   std::weak_ptr<void> last_look;  // which lasts for as long as its child
   bool has_answered = false;
-  bool is_closed_to_us = false;  // at that look, so its counts mean nothing
+  int denials = 0;  // of the last looks, whose counts then mean nothing
 };
 
 using DescriptorCounts = std::map<uint64_t, size_t>;  // by inode

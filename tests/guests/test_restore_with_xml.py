@@ -11,6 +11,7 @@ from mounted import MiB
 from processes import wait_until
 
 __all__ = ["make_site"]
+STAMP = 76  # its place in the header
 # So that, like a real guest's, its save does not fit in a pipe.
 FILLING = """<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>
   <arg value='-device'/><arg value='loader,file={},addr=0x1000000,force-raw=on'/></commandline>"""
@@ -49,12 +50,61 @@ def wait_until_measured(host):
     wait_until(lambda: re.search(r'length="\d', host.virsh("dumpxml", "vm")), "the length in its mark", 120)
 
 
+def remove_stamp(saved):
+    with saved.open("r+b") as file:
+        file.seek(STAMP)
+        file.write(bytes(16))
+
+
+def make_room_as_if_it_were_the_first_xml(saved):
+    """As when two marks happen to be equally long. It cuts the header short, so the save is good only for a refusal."""
+    with saved.open("r+b") as file:
+        header = file.read(92)
+        used = file.read(int.from_bytes(header[20:24], "little")).rstrip(b"\0")
+        file.seek(20)
+        length = len(used) + 1 + 64 * 1024
+        file.write(length.to_bytes(4, "little"))
+        file.seek(92 + len(used))
+        file.write(bytes(length - len(used)))
+
+
+@pytest.mark.parametrize("way", ["plain", "--bypass-cache", "paused", "gzip", "managed"])
+def test_a_new_save_is_stamped_and_refuses_a_later_xml_of_any_length(make_site, way):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    if way == "gzip":
+        with (host.own / "etc/libvirt/qemu.conf").open("a") as settings:
+            settings.write('save_image_format = "gzip"\n')
+        host.restart_libvirtd()
+    host.virsh("define", site.xml(host))
+    host.virsh("start", "vm")
+    site.wait_until_marked(host)
+    if way == "paused":
+        host.virsh("suspend", "vm")
+    if way == "managed":
+        host.virsh("managedsave", "vm")
+        saved.write_bytes((host.own / "var/lib/libvirt/qemu/save/vm.save").read_bytes())
+        host.virsh("start", "vm")
+    else:
+        host.virsh("save", "vm", saved, *[way] * way.startswith("--"))
+        host.virsh("restore", saved, "--running")
+    assert saved.read_bytes()[STAMP:STAMP + 4] == b"atsf"
+    site.write(host, "B")
+    site.wait_until_marked(host)
+    present = site.file_with(host.virsh("dumpxml", "--migratable", "vm"))
+    host.virsh("destroy", "vm")
+    host.virsh("save-image-define", saved, present)
+    make_room_as_if_it_were_the_first_xml(saved)
+    assert "XML has been replaced" in host.attempt("restore", saved).stderr
+
+
 def test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests(make_site):
     site = make_site(hosts=1)
     host, = site.hosts
     saved, present = save(site, host)
     while padding_in(present.read_text()) == padding_in(host.virsh("save-image-dumpxml", saved)):
         saved, present = save(site, host)  # one pair of tickets in 4,096 is known to pass
+    remove_stamp(saved)
     host.virsh("save-image-define", saved, present)
     assert "XML has been replaced" in host.attempt("restore", saved).stderr
     site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
@@ -94,11 +144,13 @@ def test_an_xml_of_an_earlier_version_is_not_taken_for_the_saves_own(make_site):
     site = make_site(hosts=1)
     host, = site.hosts
     saved, present = save(site, host)
+    remove_stamp(saved)
     host.virsh("save-image-define", saved, site.file_with(re.sub(' (padding|length)="[^"]*"', "", present.read_text())))
     assert "XML has been replaced" in host.attempt("restore", saved).stderr
 
 
-def test_a_save_with_many_devices_is_restored_after_an_editor_has_changed_its_prefixes(make_site):
+@pytest.mark.parametrize("is_stamped", [True, False])
+def test_a_save_with_many_devices_is_restored_after_an_editor_has_changed_its_prefixes(make_site, is_stamped):
     site = make_site(hosts=1)
     (host,), saved = site.hosts, site.scratch / "saved"
     devices = """<memballoon model='virtio'/><serial type='pty'/><channel type='unix'>
@@ -108,6 +160,8 @@ def test_a_save_with_many_devices_is_restored_after_an_editor_has_changed_its_pr
     host.virsh("setmem", "vm", "9M", "--live")
     wait_until_measured(host)
     host.virsh("save", "vm", saved)
+    if not is_stamped:
+        remove_stamp(saved)
     domain = ElementTree.fromstring(host.virsh("save-image-dumpxml", saved))
     ElementTree.SubElement(domain, "title").text = "edited"
     host.virsh("save-image-define", saved, site.file_with(ElementTree.tostring(domain, "unicode")))

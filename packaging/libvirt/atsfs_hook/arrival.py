@@ -95,7 +95,7 @@ def announce(event: str, xml: bytes) -> None:
     """For `migrate` and `restore`. It prints the XML with this host in its mark, so that the domain
     can move on as soon as it has arrived."""
     domain = ElementTree.fromstring(xml)
-    brought, is_anothers = find_save(domain.findtext("uuid")) if event == "restore" else Save(Mark.of(domain))
+    brought, is_anothers, _ = find_save(domain.findtext("uuid")) if event == "restore" else Save(Mark.of(domain))
     if brought and is_anothers:
         brought = Mark(volumes=brought.volumes, bases=dict.fromkeys(brought.bases, UNPROVEN))
     if brought:

@@ -50,10 +50,13 @@ class Mark:
         if ticket:
             self.tickets[disk] = ticket
 
+    def digest(self) -> bytes:
+        """Of what it vouches for."""
+        return hashlib.sha256(json.dumps([self.tickets, self.bases], sort_keys=True).encode()).digest()
+
     def attributes(self) -> dict[str, str]:
         """The padding gives a save's length a part in what its mark vouches for: see saves.py."""
-        digest = hashlib.sha256(json.dumps([self.tickets, self.bases], sort_keys=True).encode()).digest()
-        padding = int.from_bytes(digest, "big") % PADDINGS if self.tickets or self.bases else 0
+        padding = int.from_bytes(self.digest(), "big") % PADDINGS if self.tickets or self.bases else 0
         return {**{name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases", "length")},
                 "padding": " " * padding}
 
