@@ -67,7 +67,7 @@ Task<std::vector<FoundProcess>> find_processes(Runtime& runtime) {
        entry.increment(error)) {
     const pid_t id = std::atoi(entry->path().filename().c_str());
     struct stat status;
-    if (id <= 0 || stat(entry->path().c_str(), &status) != 0) continue;
+    if (id <= 1 || stat(entry->path().c_str(), &status) != 0) continue;
     std::future<Process> answer = ask_about(id);
     auto is_owed = [&] { return answer.wait_for(0s) != std::future_status::ready; };
     for (const Instant deadline = runtime.now() + patience; is_owed() && runtime.now() < deadline;)

@@ -23,7 +23,7 @@ using DescriptorCounts = std::map<uint64_t, size_t>;  // by inode
 
 // It is root, in the first namespaces of processes and of users.
 bool sees_every_process();
-// All that it does see.
+// All that it does see, but init, which is no guest.
 Task<std::vector<FoundProcess>> find_processes(Runtime& runtime);
 // How often it has each of `inodes` open on that device. Nothing if it keeps the answer back.
 Task<std::optional<DescriptorCounts>> count_descriptors(Runtime& runtime, FoundProcess& found,
