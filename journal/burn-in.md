@@ -47,6 +47,9 @@ The first run failed a sound array as rolled back. Each life of a host that has 
   Each win is now followed at once by one that must lose, which ends it as a witness, and tests the compare as well.
 - **Each eviction's reset counted as an outage** of 50 ms, which hid the remark that no path had failed. An outage now lasts at least a second.
 
+A reviewer got a false pass in two ways. An interrupt in the first round passed, with one host evicted; now each must have been. And a port that the array does not prefer carries nothing, so it could lie;
+the report now counts such paths. The same review had a user's `run-notes.raw` deleted as a leftover, so names must now match exactly, and a host that mounts meanwhile ends the run.
+
 ## Not built
 
 A host that is killed cannot come back into its run, and a volume of over 256 GiB is not filled.

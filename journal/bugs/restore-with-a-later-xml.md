@@ -46,11 +46,12 @@ So every such restore would have been refused, or been given the tickets of anot
 
 We took the length for all that was ours to set, and wrote a proof. [A reviewer refuted it](../reviews/three-more-proofs.md) by experiment. The header ends in 56 unused bytes, which `save-image-define` keeps. And QEMU waits for the daemon as it gives up its write lock, while its pipe still leads to the save.
 
-**Fix.** At that unlock, unless the guest is migrating, the daemon notes the files that QEMU's pipes lead to. At `stopped` the hook writes a digest of the save's own mark into the last 16 of those bytes. A stamped save is restored only with a mark of that digest, whatever its length.
+**Fix.** At that unlock the daemon notes the files that QEMU's pipes lead to. At `stopped` the hook writes a digest of the save's own mark into the last 16 of those bytes. A stamped save is restored only with a mark of that digest, whatever its length.
 A save with no stamp is judged by its length as before, so nothing rightful is newly refused. Should a later libvirt use those bytes, they are not zero, and the hook leaves them.
 
 **Not chosen.** The follower could have watched for the save with no help from the daemon, but would miss a quick one. It could have stamped a snapshot's memory too, but only after `virsh` had returned, and under whoever was copying that file.
 
-**Cost.** A save waits for a look at every process's input, and for one write. The hook now runs code at `stopped`.
+**Cost.** A save waits for a look at every process's input, and for one write. Nothing tells a migration's unlock from it, so that waits for a child too, and for the same look if its QEMU has a console log. Neither was timed.
+The first version looked only if the guest had no new connection, and stamped nothing, since libvirt's monitor is one.
 
 **Test.** `test_a_new_save_is_stamped_and_refuses_a_later_xml_of_any_length`.

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <regex>
+
 #include "burn_in/stamped_image.h"
 #include "cluster/registry.h"
 
@@ -16,6 +18,12 @@ struct Heading {
 };
 
 }  // namespace
+
+bool is_a_boards_file(const std::string& name) {
+  static const std::regex names(fmt::format("{}{}[-._A-Za-z0-9]+|{}[0-9a-f]{{16}}-[0-9a-f]{{16}}",
+                                            post_prefix, host_prefix, file_prefix));
+  return std::regex_match(name, names);
+}
 
 Board::Board(EventLoop& loop, Logbook& log, Member& member, size_t hosts)
     : loop_(loop), log_(log), member_(member), post_{.nonce = loop.random(), .hosts = hosts} {}
@@ -123,7 +131,8 @@ Task<Status> Board::remove_leftovers(Life life) {
   CO_ASSIGN(const std::vector<DirectoryEntry> entries, co_await life.volume->list(directory_));
   const std::string of_this_run = fmt::format("{}{:016x}", file_prefix, run());
   for (const DirectoryEntry& entry : entries) {
-    if (entry.name.starts_with(file_prefix) && !entry.name.starts_with(of_this_run))
+    if (is_a_boards_file(entry.name) && entry.name.starts_with(file_prefix) &&
+        !entry.name.starts_with(of_this_run))
       CO_TRY(co_await unlink(entry.name, life));
   }
   co_return ok();

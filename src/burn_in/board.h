@@ -16,6 +16,8 @@ using Json = nlohmann::json;
 inline constexpr std::string_view directory_name = "burn-in", post_prefix = "host-",
                                   file_prefix = "run-", host_prefix = "burn-in-";
 
+bool is_a_boards_file(const std::string& name);  // in that directory
+
 class Board {
  public:
   Board(EventLoop& loop, Logbook& log, Member& member, size_t hosts);

@@ -5,6 +5,7 @@
 #include "burn_in/pulse.h"
 #include "burn_in/trials.h"
 #include "check/views/survey.h"
+#include "cluster/registry.h"
 
 namespace atsfs::burn_in {
 namespace {
@@ -19,8 +20,12 @@ constexpr int stale_windows_between_deaths = 10;
 bool is_a_burn_ins(const check::FileView& file) {
   const std::string directory = fmt::format("/{}", directory_name);
   if (file.kind == FileKind::directory) return file.path == directory;
-  return file.path.starts_with(fmt::format("{}/{}", directory, post_prefix)) ||
-         file.path.starts_with(fmt::format("{}/{}", directory, file_prefix));
+  if (!file.path.starts_with(directory + "/") || !file.snapshots.empty()) return false;
+  return is_a_boards_file(file.path.substr(directory.size() + 1));
+}
+
+bool is_a_stranger(const SlotRecord& slot) {
+  return !slot.is_reusable() && !slot.name.starts_with(host_prefix);
 }
 
 struct Plan {
@@ -48,6 +53,8 @@ class Run {
     const Status ended = co_await run_rounds();
     ATSFS_ASSERT(ended || log_.is_halted());
     if (pulse_) (void)co_await pulse_->stop();  // a failure has halted the run
+    if (report_.rounds < options_.hosts)
+      log_.halt("it was interrupted before each host had been evicted");
     log_.tally.is_complete = !log_.is_halted();
     report_.seconds = log_.seconds();
     report_.why_halted = log_.why_halted();
@@ -87,6 +94,7 @@ class Run {
                .has_timed_fencing = life.volume->superblock().timed_fencing,
                .takeovers_reset_the_lun = !lun.preemption_drains,
                .is_too_large_to_fill = bytes > most_bytes_to_fill,
+               .length = options_.length,
                .grace = life.volume->deadlines().grace,
                .stale_window = life.volume->deadlines().stale_window};
     if (report_.is_too_large_to_fill) {
@@ -170,8 +178,16 @@ class Run {
     co_return plan;
   }
 
+  Status require_no_stranger() {
+    const Life life = member_.life();
+    if (std::ranges::any_of(life.volume->registry().peers(), is_a_stranger, &Peer::record))
+      log_.halt("another host has mounted the volume");
+    return log_.check_goes_on();
+  }
+
   Task<Status> run_round(Plan plan) {
     const uint64_t round = report_.rounds;
+    CO_TRY(require_no_stranger());
     activity_ = "racing compare-and-writes";
     CO_TRY(co_await race_.run());
     activity_ = "passing images on";
@@ -184,6 +200,7 @@ class Run {
     activity_ = fmt::format("host {} plays dead", (round + 1) % board_.size() + 1);
     CO_TRY(co_await play_dead(rig_, (round + 1) % board_.size()));
     activity_ = "filling the volume";
+    CO_TRY(require_no_stranger());
     CO_TRY(co_await fill_and_check(rig_));
     last_death_ = loop_.now();
     co_return ok();
@@ -246,7 +263,7 @@ Task<Status> require_a_scratch_volume(const check::Reader& reader) {
   CO_ASSIGN(const check::HostSurvey survey, co_await survey_hosts(reader));
   for (const check::HostView& host : survey.hosts) {
     const std::string& name = host.slot.name;
-    if (!host.slot.is_reusable() && !name.starts_with(host_prefix))
+    if (is_a_stranger(host.slot))
       co_return fail(Code::busy, "the host {:?} has this volume mounted. {}", name, advice);
   }
   co_return ok();

@@ -30,7 +30,7 @@ struct Report {
   size_t hosts = 0, paths = 0;
   bool has_a_volatile_cache = false, has_timed_fencing = false, takeovers_reset_the_lun = false;
   bool is_too_large_to_fill = false;
-  Duration grace{}, stale_window{};
+  Duration length{}, grace{}, stale_window{};
   double seconds = 0;
   uint64_t rounds = 0;
   Tally tally;             // of all hosts

@@ -71,7 +71,7 @@ Task<> Pulse::watch_paths() {
       if (states[path].state == "spare") continue;  // it has given up its key for another host
       if (!is_usable && history.was_usable) history.down_since = loop_.now();
       if (is_usable && history.down_since) note_outage(path + 1, *history.down_since, true);
-      if (is_usable) history = {};
+      if (is_usable) history = {.was_in_use = history.was_in_use || states[path].is_in_use};
       if (history.down_since && loop_.now() >= *history.down_since + shortest_outage &&
           !std::exchange(history.was_told, true))
         log_.tell(
@@ -80,6 +80,7 @@ Task<> Pulse::watch_paths() {
     }
   }
   for (size_t path = 0; path < paths_.size(); ++path) {
+    log_.tally.unused_paths += !paths_[path].was_in_use;
     if (paths_[path].down_since) note_outage(path + 1, *paths_[path].down_since, false);
   }
 }

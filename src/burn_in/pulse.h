@@ -20,7 +20,7 @@ class Pulse {
 
  private:
   struct PathHistory {
-    bool was_usable = false, was_told = false;
+    bool was_usable = false, was_told = false, was_in_use = false;
     std::optional<Instant> down_since;
   };
 

@@ -57,6 +57,7 @@ Tally sum_of(std::span<const Tally> tallies, size_t hosts) {
     std::ranges::copy(each.outages, std::back_inserter(sum.outages));
     sum.outage_count += each.outage_count;
     sum.unplanned_fences += each.unplanned_fences;
+    sum.unused_paths += each.unused_paths;
     sum.failed_requests += each.failed_requests;
     sum.longest_reclaim_seconds =
         std::max(sum.longest_reclaim_seconds, each.longest_reclaim_seconds);

@@ -60,6 +60,7 @@ struct Tally {
   std::vector<Violation> violations;
   std::vector<Outage> outages;  // the longest
   uint64_t outage_count = 0, unplanned_fences = 0, failed_requests = 0;
+  uint64_t unused_paths = 0;  // on standby, or not preferred, throughout
   double longest_reclaim_seconds = 0;
   bool is_complete = false;
 
@@ -70,8 +71,8 @@ struct Tally {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, host, at_seconds, check, detail)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outage, host, path, at_seconds, seconds, has_ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, exercised, violations, outages, outage_count,
-                                   unplanned_fences, failed_requests, longest_reclaim_seconds,
-                                   is_complete)
+                                   unplanned_fences, failed_requests, unused_paths,
+                                   longest_reclaim_seconds, is_complete)
 
 // It is complete only if all of `hosts` are among them.
 Tally sum_of(std::span<const Tally> tallies, size_t hosts);

@@ -174,7 +174,7 @@ Task<Instant> LinkWatch::note_stop(Handle& handle) {
   const std::shared_ptr<Guest> guest = guest_of(handle);
   if (!guest) co_return Instant{};
   co_await look(*guest);
-  if (guest->newest.empty()) co_await note_save(runtime_, guest->process);
+  co_await note_save(runtime_, guest->process);
   if (guest_of(handle) == guest)
     tickets::set_links(handle, guest->newest);  // or it has been closed
   co_return std::min(guest->newest_since, runtime_.now() - guest->least_age) + time_to_be_seen;

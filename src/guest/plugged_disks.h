@@ -21,7 +21,7 @@ namespace atsfs {
 Task<bool> is_plugged_in(Volume& volume, Process process, FileId file);
 bool is_libvirts(Process process);  // it has such a list
 
-// Before a guest that is not migrating gives up a disk. If libvirt is saving it, the save is open
+// Before a guest gives up a disk. If libvirt is saving it, the save is open
 // now, and no hook is ever told its name. So this notes what find_outputs() gives.
 Task<> note_save(Runtime& runtime, Process process);
 

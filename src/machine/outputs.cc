@@ -68,7 +68,10 @@ struct Look {
   int run() {
     const FileDescriptor own(open(descriptors.c_str(), O_RDONLY | O_DIRECTORY));
     const FileDescriptor all(open("/proc", O_RDONLY | O_DIRECTORY));
-    for_each_entry(own.number(), [&](const char* name) { note_output(own.number(), name); });
+    for_each_entry(own.number(), [&](const char* name) {
+      // Those go to its log. With no other pipe, as in most migrations, no process is looked at.
+      if (std::atoi(name) > STDERR_FILENO) note_output(own.number(), name);
+    });
     size_t followed = 0;
     for (int filter = 0; filter < most_filters && followed < pipe_count; ++filter) {
       const auto feeding = std::span(pipes).subspan(followed, pipe_count - followed);

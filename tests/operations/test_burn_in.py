@@ -98,7 +98,7 @@ def test_a_sound_array_passes_and_the_report_names_nothing(cast, tmp_path, make_
 def test_it_passes_through_a_pulled_cable_and_a_stall_and_times_them(cast, tmp_path, make_san):
     san = make_san(portals=2, window="8s")
     run = BurnIn(cast, tmp_path, ",".join(san.urls), length="1h")
-    run.wait_for("plays dead|filling|round 2")
+    run.wait_for("round ([2-9]|\\d\\d)")
     cable = san.fault("cut-off", portal=2)
     run.wait_for("path 2 is down", hosts=[0])
     san.fault("stall", seconds=2)
@@ -147,7 +147,7 @@ def test_no_mishap_of_a_sound_array_makes_it_fail(cast, tmp_path, make_san, seed
         time.sleep(dice.uniform(0, 3))
     run.processes[0].send_signal(signal.SIGINT)
     reports = [json.loads(run.output(host)[1]) for host in range(3)]
-    assert [(report["failures"], "ended early" in str(report["remarks"])) for report in reports] == [([], False)] * 3
+    assert [(report["failures"], "standstill" in str(report["remarks"])) for report in reports] == [([], False)] * 3
 
 
 def test_it_catches_an_array_that_drops_a_synced_write(cast, tmp_path, make_san):
@@ -215,6 +215,27 @@ def test_a_run_that_loses_a_host_shows_nothing_and_the_next_begins_anew(cast, tm
     assert code == 0 and "P3  A fenced host writes nothing: passed" in text and text.endswith("Verdict: passed.\n")
 
 
+def test_a_run_that_ends_before_each_host_was_evicted_shows_nothing(cast, tmp_path, make_san):
+    san = make_san(portals=2, alua="announced")
+    san.fault("non-optimised", portal=2)
+    run = BurnIn(cast, tmp_path, ",".join(san.urls), length="1h")
+    run.wait_for(BEGUN)
+    run.end_after_this_round()
+    report = run.report("not shown")
+    assert set(verdicts(report).values()) == {"not shown"} and "before each host" in str(report["remarks"])
+    assert report["unused_paths"] == 2 and "never in use" in str(report["remarks"])
+
+
+def test_it_ends_before_it_fills_a_volume_that_another_host_has_mounted(cast, tmp_path, make_san):
+    san = make_san()
+    run = BurnIn(cast, tmp_path, san.url, length="1h")
+    run.wait_for(BEGUN)
+    host = Host("other", san.url, tmp_path / "other", [])
+    cast.callback(host.remove)
+    host.start()
+    assert "another host has mounted" in str([run.report("not shown", each)["remarks"] for each in (0, 1)])
+
+
 def test_a_host_that_is_alone_waits_and_says_so(cast, tmp_path, make_san):
     run = BurnIn(cast, tmp_path, make_san().url, started=1)
     run.wait_for("waiting for 2 hosts")
@@ -238,9 +259,9 @@ def test_a_volume_with_another_host_or_file_is_only_read(cast, tmp_path, make_sa
     host.start()
     assert "has this volume mounted" in refusal()
     (host.mount / "burn-in").mkdir()
-    (host.mount / "burn-in/web.raw").write_text("data")
+    (host.mount / "burn-in/run-notes.raw").write_text("data")
     host.stop()
-    assert 'has the file "/burn-in/web.raw"' in refusal()
+    assert 'has the file "/burn-in/run-notes.raw"' in refusal()
 
 
 @pytest.mark.parametrize("array", ["lio", pytest.param("limited", marks=pytest.mark.campaign)])

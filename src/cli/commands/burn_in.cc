@@ -29,6 +29,13 @@ std::vector<std::string> remarks_on(const Report& report) {
   std::vector<std::string> remarks;
   if (!report.why_halted.empty())
     remarks.push_back("The run ended early: " + report.why_halted + ".");
+  if (report.why_halted.empty() && report.seconds < in_seconds(report.length))
+    remarks.push_back(
+        fmt::format("It was ended before its {} were over.", format_duration(report.length)));
+  if (report.tally.unused_paths > 0) {
+    remarks.push_back(fmt::format("{} never in use, and so not tested. Fail over to every port.",
+                                  counted(report.tally.unused_paths, "path was", "paths were")));
+  }
   if (report.hosts_heard < report.hosts) {
     remarks.push_back(fmt::format("This has the results of only {} of the {} hosts.",
                                   report.hosts_heard, report.hosts));
@@ -86,6 +93,7 @@ OrderedJson to_json(const Report& report) {
           {"stale_window_seconds", in_seconds(report.stale_window)},
           {"hosts", report.hosts},
           {"paths", report.paths},
+          {"unused_paths", tally.unused_paths},
           {"seconds", rounded(report.seconds)},
           {"rounds", report.rounds},
           {"promises", promises_json(tally)},
