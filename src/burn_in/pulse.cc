@@ -62,6 +62,10 @@ Task<> Pulse::watch_paths() {
   for (; !is_stopping_; co_await loop_.sleep(gap_between_looks)) {
     const Life life = member_.life();
     if (life.volume->is_fenced()) is_excused_ |= member_.expects_a_takeover();
+    // Its paths go down just before it learns of its eviction.
+    for (PathHistory& history : paths_) {
+      if (is_excused_ && !history.was_told) history = {.was_in_use = history.was_in_use};
+    }
     if (life.volume->is_fenced() || is_excused_) continue;
     const std::vector<PathState> states = life.device->paths();
     paths_.resize(std::max(paths_.size(), states.size()));
