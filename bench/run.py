@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.append(str(ROOT / "tools"))
 
 import report
+import scenarios_backup_night
 import scenarios_backups
 import scenarios_bad_days
 import scenarios_clones
@@ -99,6 +100,8 @@ SCENARIOS = {
     "night": (scenarios_snapshots.night, FRONT_ENDS, LATENCIES),
     "volume-fills": (scenarios_snapshots.volume_fills, ["fuse"], LATENCIES),
     "send": (scenarios_backups.send, ["fuse"], LATENCIES),
+    "backup-night": (scenarios_backup_night.to_a_directory, ["fuse"], LATENCIES),
+    "backup-to-volume": (scenarios_backup_night.to_another_volume, ["fuse"], LATENCIES),
     "deletion": (scenarios_snapshot_costs.deletion, ["fuse"], LATENCIES),
     "large-week": (scenarios_snapshot_costs.large_week, ["fuse"], LATENCIES),
     "clone-streams": (scenarios_snapshot_costs.clone_streams, ["fuse"], ["200us"]),

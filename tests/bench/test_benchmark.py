@@ -21,7 +21,7 @@ def run_benchmark(*arguments):
     "scenarios",
     [
         "storm,storm-99,storm-short,storm-failing,round-trips,growth",
-        "fleet-trim,mass-delete,send,small-writes",
+        "fleet-trim,mass-delete,send,backup-night,backup-to-volume,small-writes",
         "storm-snapshots,many-snapshots,night,volume-fills",
         "deletion,large-week,clone-streams",
         "storm-clones,clone,many-clones,clone-reads",
