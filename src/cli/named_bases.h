@@ -10,9 +10,9 @@
 namespace atsfs::cli {
 
 enum class Listed {
-  all,         // what the daemon has listed, and the snapshots that the headers name
-  named_only,  // likewise, but no medium
-  as_of_now,   // whatever the headers name, as it stands now
+  all,             // what the daemon has listed, and the snapshots that the headers name
+  named_only,      // likewise, but no medium
+  only_snapshots,  // the guest has ended, so it fails if they name a file that can change
 };
 
 struct NamedBase {
@@ -21,7 +21,7 @@ struct NamedBase {
 };
 
 // The nearest first.
-Result<std::vector<NamedBase>> named_bases(std::filesystem::path image);
+Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool with_absent = false);
 
 // The end of a ticket's text (guest/saved_bases.h). `known` is the daemon's.
 Result<std::string> list_bases(const std::string& image, const std::string& known, Listed which);
