@@ -65,8 +65,8 @@ def test_every_backup_that_is_kept_restores_exactly(make_site, kind):
         assert [site.content_of(image, "--at", one["name"]) for one in kept] == nights[-3:]
         assert names(image) == [kept[-1]["name"]]
     assert site.verify() == {"equal": 1, "only_readable": 0, "failed": []}
-    assert len(list(site.destination.glob("data/*/*"))) <= 5
-    assert all(len(names(copy)) == 3 for copy in site.destination.glob("data/*.raw"))
+    assert len(list(site.destination.glob("data/*/*/*"))) <= 5
+    assert all(len(names(copy)) == 3 for copy in site.destination.glob("data/*/*.raw"))
 
 
 @pytest.mark.parametrize("kind", KINDS[:2])
@@ -94,7 +94,7 @@ def test_only_changes_are_sent_and_clones_stay_thin_both_ways(make_site, other_v
     for disk, path in disks.items():
         assert site.content_of(disk) == Path(path).read_bytes()
         backup("forget", disk, "--from", *site.address)
-    assert not list(site.destination.glob("data/*")) and not list(site.destination.glob("records/*"))
+    assert not list(site.destination.glob("data/*/*")) and not list(site.destination.glob("records/*/*"))
 
 
 def test_a_restore_overwrites_only_when_told_and_only_the_same_disk(make_site):
@@ -175,7 +175,7 @@ def test_damage_is_found_named_and_mended_by_the_next_round(make_site):
     assert site.overdue() == ["web.raw"]
     site.run("--keep", "5")
     assert site.overdue() == [] and site.overdue("--older-than", "1ms") == ["web.raw"]
-    (stream,) = site.destination.glob("data/*/*")
+    (stream,) = site.destination.glob("data/*/*/*")
     write_at(stream, MiB, 1, "rot")
     site.restore(image, "--as", site.source / "new.raw", code=1)
     assert os.listdir(site.source) == ["web.raw"]
@@ -190,7 +190,7 @@ def test_a_lost_record_or_a_copy_that_was_written_costs_no_data(make_site):
     site = make_site("volume")
     image = image_in(site)
     site.run("--keep", "1")
-    (copy,), (record,) = site.destination.glob("data/*"), site.destination.glob("records/*")
+    (copy,), (record,) = site.destination.glob("data/*/*"), site.destination.glob("records/*/*")
     write_at(copy, 0, 4096, "by a guest at the other site")
     written = copy.read_bytes()
     assert "somebody has written" in site.run(code=1)["failed"][0]["problem"]

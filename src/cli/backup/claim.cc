@@ -6,14 +6,20 @@
 #include <thread>
 
 #include "base/units.h"
+#include "cli/backup/documents.h"
 #include "cli/file_holds.h"
 
 namespace atsfs::cli::backup {
 
-namespace fs = std::filesystem;
-
 Result<std::optional<Claim>> Claim::try_to_take(const fs::path& path) {
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  auto create = [&] {
+    return FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  };
+  FileDescriptor file = create();
+  if (!file && errno == ENOENT) {
+    TRY(make_parent(path));
+    file = create();
+  }
   if (!file || flock(file.number(), LOCK_EX | LOCK_NB) != 0) {
     // The last three come while another host makes or removes the file.
     const bool is_contended = errno == EAGAIN || errno == ESTALE || errno == EBUSY ||

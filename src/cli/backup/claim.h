@@ -12,7 +12,7 @@ namespace atsfs::cli::backup {
 
 class Claim {
  public:
-  // Nothing if another has it.
+  // Nothing if another has it. The directory is made if it is missing, but none above that.
   static Result<std::optional<Claim>> try_to_take(const std::filesystem::path& path);
   static Result<Claim> wait_for(const std::filesystem::path& path);
 

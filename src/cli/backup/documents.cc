@@ -103,6 +103,15 @@ Status make_directory(const fs::path& path) {
   return is_there ? ok() : fail_with_errno(Code::io, "cannot create {}", path.string());
 }
 
+fs::path spread(const fs::path& directory, const std::string& name, std::string_view ending) {
+  constexpr uint64_t subdirectories = 64;
+  return directory / fmt::format("{:02x}/{}{}",
+                                 XXH3_64bits(name.data(), name.size()) % subdirectories, name,
+                                 ending);
+}
+
+Status make_parent(const fs::path& path) { return make_directory(path.parent_path()); }
+
 fs::path nearest_that_exists(const fs::path& path) {
   std::error_code ignored;
   fs::path nearest = absolute(path, ignored);

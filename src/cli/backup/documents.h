@@ -37,6 +37,11 @@ Result<T> read_document_as(const fs::path& path) {
 
 // With mode 0700, unless it is there.
 Status make_directory(const fs::path& path);
+// DIRECTORY/XX/NAME with `ending`. A directory of a volume changes one name at a time, so names are
+// spread over 64.
+fs::path spread(const fs::path& directory, const std::string& name, std::string_view ending = "");
+// The XX of such a path, unless it is there.
+Status make_parent(const fs::path& path);
 // That path made absolute, or else a directory above it.
 fs::path nearest_that_exists(const fs::path& path);
 // In order. A directory that is missing has none.

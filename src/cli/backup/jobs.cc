@@ -150,7 +150,7 @@ Status JobBoard::remove(const Job& job) const {
 }
 
 Result<std::optional<Claim>> JobBoard::claim_disk(const Job& job, const std::string& disk) const {
-  return Claim::try_to_take(path_ / "claims" / (job.destination + "-" + disk));
+  return Claim::try_to_take(spread(path_ / "claims", job.destination + "-" + disk));
 }
 
 Result<FileDescriptor> JobBoard::take_part(const Job& job, const std::string& host) const {

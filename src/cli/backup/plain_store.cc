@@ -44,7 +44,8 @@ class PlainStore : public Store {
   }
 
   Status add(const DiskRecord& record, Stream& stream) override {
-    TRY(make_directory(directory_ / record.disk));
+    TRY(make_parent(home_of(record.disk)));
+    TRY(make_directory(home_of(record.disk)));
     if (stream.header.is_of_a_clone) TRY(share_origin(record));
     ASSIGN(const Links links, links_of(record.disk));
     if (stream.header.has_base() && chain_to(links, stream.header.base_identity.value).empty())
@@ -58,8 +59,7 @@ class PlainStore : public Store {
     const auto first =
         std::ranges::find(chain, from_origin ? record.origin.identity : 0, &Link::base);
     if (first == chain.end()) {
-      return fail(Code::not_found, "a stream is missing from {}",
-                  (directory_ / record.disk).string());
+      return fail(Code::not_found, "a stream is missing from {}", home_of(record.disk).string());
     }
     return open_merged(record.disk, {first, chain.end()});
   }
@@ -75,23 +75,24 @@ class PlainStore : public Store {
 
   Status remove(const std::string& disk) override {
     std::error_code error;
-    fs::remove_all(directory_ / disk, error);
+    fs::remove_all(home_of(disk), error);
     if (!error) return ok();
-    return fail(Code::io, "cannot remove {}: {}", (directory_ / disk).string(), error.message());
+    return fail(Code::io, "cannot remove {}: {}", home_of(disk).string(), error.message());
   }
 
  private:
+  fs::path home_of(const std::string& disk) const { return spread(directory_, disk); }
   fs::path path_of(const std::string& disk, uint64_t identity) const {
-    return directory_ / disk / (in_hex(identity) + std::string(ending));
+    return home_of(disk) / (in_hex(identity) + std::string(ending));
   }
 
   // A stream whose header is damaged is as good as missing.
   Result<Links> links_of(const std::string& disk) const {
-    ASSIGN(const std::vector<std::string> names, names_in(directory_ / disk));
+    ASSIGN(const std::vector<std::string> names, names_in(home_of(disk)));
     Links links;
     for (const std::string& name : names) {
       if (!name.ends_with(ending)) continue;
-      const fs::path path = directory_ / disk / name;
+      const fs::path path = home_of(disk) / name;
       const Result<Stream> stream = stream_in_file(path);
       if (failed_with(stream, Code::io)) TRY(stream);
       if (!stream || path != path_of(disk, stream->header.identity.value)) continue;
@@ -163,9 +164,9 @@ class PlainStore : public Store {
       if (chain.empty()) return ok();
       for (const Link& link : chain) needed.insert(path_of(record.disk, link.identity));
     }
-    ASSIGN(const std::vector<std::string> names, names_in(directory_ / record.disk));
+    ASSIGN(const std::vector<std::string> names, names_in(home_of(record.disk)));
     for (const std::string& name : names) {
-      const fs::path path = directory_ / record.disk / name;
+      const fs::path path = home_of(record.disk) / name;
       const bool is_ours = name.ends_with(ending) || name.starts_with(".atsfs-cp-");
       if (is_ours && !needed.contains(path) && unlink(path.c_str()) != 0)
         return fail_with_errno(Code::io, "cannot remove {}", path.string());

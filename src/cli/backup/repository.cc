@@ -49,10 +49,10 @@ class Repository {
 
  private:
   fs::path record_path(const std::string& disk) const {
-    return directory_ / "records" / (disk + ".json");
+    return spread(directory_ / "records", disk, ".json");
   }
   Result<Claim> claim(const std::string& disk) const {
-    return Claim::wait_for(directory_ / "locks" / disk);
+    return Claim::wait_for(spread(directory_ / "locks", disk));
   }
   Status save(const DiskRecord& record) const {
     return write_document(record_path(record.disk), record);
@@ -119,7 +119,12 @@ class Repository {
   }
 
   Result<Json> list() const {
-    ASSIGN(const std::vector<std::string> names, names_in(directory_ / "records"));
+    ASSIGN(const std::vector<std::string> parts, names_in(directory_ / "records"));
+    std::vector<std::string> names;
+    for (const std::string& part : parts) {
+      ASSIGN(const std::vector<std::string> some, names_in(directory_ / "records" / part));
+      names.insert(names.end(), some.begin(), some.end());
+    }
     Json records = Json::array(), problems = Json::array();
     Pipeline<Result<DiskRecord>> loads;
     auto take = [&] {
@@ -154,6 +159,7 @@ class Repository {
         (stream.header.is_of_a_clone && stream.header.base_identity.value != origin.identity))
       return fail(Code::invalid, "the stream is not the one that was announced");
     if (stream.header.is_of_a_clone) record.origin = origin;
+    if (record.backups.empty()) TRY(make_parent(record_path(disk)));
     record.backups.push_back(backup);
     TRY(save(record));
     TRY(store_->add(record, stream));
@@ -191,6 +197,10 @@ class Repository {
         ASSIGN(backup.is_whole, has_arrived_whole(backup, record.disk));
         has_changed |= backup.is_whole;
       }
+      if (records.size() == 1) {  // it has no fellow to wait for, so one write does for both
+        ASSIGN(const bool has_fewer, drop_expired(record));
+        has_changed |= has_fewer;
+      }
       if (has_changed) TRY(save(record));
     }
     Json problems = Json::array();
@@ -201,14 +211,17 @@ class Repository {
     return problems;
   }
 
-  Status prune(DiskRecord& record) const {
+  static Result<bool> drop_expired(DiskRecord& record) {
     ASSIGN(const KeepRule rule, KeepRule::parse(record.keep.empty() ? "all" : record.keep));
     const std::set<uint64_t> kept = rule.choose(record.backups);
-    if (kept.empty()) return ok();
-    if (std::erase_if(record.backups,
-                      [&](const Backup& one) { return !kept.contains(one.identity); }) > 0)
-      TRY(save(record));
-    return store_->prune(record);
+    return std::erase_if(record.backups,
+                         [&](const Backup& one) { return !kept.contains(one.identity); }) > 0;
+  }
+
+  Status prune(DiskRecord& record) const {
+    ASSIGN(const bool has_fewer, drop_expired(record));
+    if (has_fewer) TRY(save(record));
+    return record.backups.empty() ? ok() : store_->prune(record);
   }
 
   Result<Stream> read(const std::string& disk, const Json& request) const {

@@ -21,6 +21,7 @@ class VolumeStore : public Store {
 
   Status add(const DiskRecord& record, Stream& stream) override {
     const fs::path image = image_of(record.disk);
+    TRY(make_parent(image));
     if (stream.header.is_of_a_clone)
       return receive_into(image, stream, {"--origin", image_of(record.origin.disk())});
     ASSIGN(const Snapshots snapshots, snapshots_of(record.disk));
@@ -61,7 +62,7 @@ class VolumeStore : public Store {
   }
 
  private:
-  fs::path image_of(const std::string& disk) const { return directory_ / (disk + ".raw"); }
+  fs::path image_of(const std::string& disk) const { return spread(directory_, disk, ".raw"); }
 
   Result<Snapshots> snapshots_of(const std::string& disk) const {
     if (access(image_of(disk).c_str(), F_OK) != 0 && errno == ENOENT) return Snapshots();
