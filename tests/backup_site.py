@@ -1,5 +1,7 @@
 """A directory of a volume and a destination, with `atsfs backup` between them."""
 
+import functools
+import itertools
 import json
 import os
 import subprocess
@@ -57,3 +59,16 @@ class Site:
     def overdue(self, *options):
         status = json.loads(backup("status", self.source, "--json", *options, code=None).stdout)
         return [os.path.basename(file["path"]) for file in status["files"] if file["is_overdue"]]
+
+
+def killed_at_each_step(command, calls, directory):
+    """Yields functions that run it, and kill whichever thread or child first makes its Nth call of one kind."""
+    trace = directory / "trace"
+    for call in calls.split(","):
+        for count in itertools.count(1):
+            yield functools.partial(
+                subprocess.run, ["strace", "-f", "-o", trace, "-e", f"trace={call}", "-e",
+                                 f"inject={call}:signal=KILL:when={count}", *command],
+                capture_output=True, stdin=subprocess.DEVNULL)
+            if "killed by SIGKILL" not in trace.read_text():
+                break

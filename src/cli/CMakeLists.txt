@@ -1,7 +1,7 @@
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 
 # Commands register themselves from static objects, which a linker would drop from a library.
-file(GLOB sources CONFIGURE_DEPENDS *.cc backup/*.cc commands/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc backup/*.cc commands/*.cc move/*.cc)
 add_executable(atsfs ${sources})
 target_link_libraries(atsfs PRIVATE atsfs_burn_in atsfs_check atsfs_daemon atsfs_export atsfs_fuse atsfs_qualify
                                     atsfs_repair CLI11::CLI11 PkgConfig::toml)

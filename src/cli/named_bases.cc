@@ -52,7 +52,7 @@ Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool wit
     if (status.st_dev != top.st_dev || !S_ISREG(status.st_mode) || status.st_ino == top.st_ino ||
         std::ranges::count(bases, status.st_ino, &NamedBase::inode) > 0)
       return bases;
-    bases.push_back({image, status.st_ino});
+    bases.push_back({image, status.st_ino, name});
   }
   return bases;
 }

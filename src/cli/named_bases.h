@@ -18,6 +18,7 @@ enum class Listed {
 struct NamedBase {
   std::filesystem::path path;
   uint64_t inode;
+  std::string name{};  // as the header has it
 };
 
 // The nearest first.

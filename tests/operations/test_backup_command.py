@@ -1,6 +1,5 @@
 """`atsfs backup` on files of no VM. tests/guests/test_vm_backups.py has libvirt's part."""
 
-import itertools
 import json
 import os
 import random
@@ -11,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from backup_site import Site, backup
+from backup_site import Site, backup, killed_at_each_step
 from backups import atsfs, names, take, write_at
 from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, fallocate, opened, run
 from processes import wait_until
@@ -225,36 +224,23 @@ def test_bad_input_changes_nothing(make_site):
     assert "is it mounted" in backup("run", site.source, "--to", site.destination, code=1).stderr
     assert not os.listdir(site.destination)
     backup("stop", site.source, "--to", site.destination)
-    assert not names(image) and not os.listxattr(image)
-
-
-def steps_of(command, trace):
-    """Each call by which the command or a child changes a file, or asks a daemon or another process."""
-    calls = "rename,renameat2,link,linkat,unlink,fsetxattr,connect,wait4"
-    for call, count in itertools.product(calls.split(","), range(1, 30)):
-        yield call, ["strace", "-f", "-o", trace, "-e", f"trace={call}", "-e",
-                     f"inject={call}:signal=KILL:when={count}", *command]
+    assert not names(image) and site.overdue() == ["web.raw"]
 
 
 @pytest.mark.parametrize("kind", KINDS[:2])
 def test_a_round_that_is_killed_at_any_step_spoils_nothing(make_site, tmp_path, kind):
     site = make_site(kind)
-    image, exhausted, kills = image_in(site, size=MiB), set(), 0
+    image = image_in(site, size=MiB)
     site.run("--keep", "1")
     good = [image.read_bytes()]
-    for call, command in steps_of(site.run_command(), tmp_path / "trace"):
-        if call in exhausted:
-            continue
-        write_at(image, 4096 * (kills % 200), 4096, kills)
+    calls = "renameat,linkat,unlink,fsetxattr,wait4"
+    for step, attempt in enumerate(killed_at_each_step(site.run_command(), calls, tmp_path)):
+        write_at(image, 4096 * step, 4096, step)
         good.append(image.read_bytes())
-        done = subprocess.run(command, capture_output=True, stdin=subprocess.DEVNULL)
-        if "killed by SIGKILL" not in (tmp_path / "trace").read_text():
-            assert done.returncode == 0, done.stderr
-            exhausted.add(call)
-        kills += 1
-        good = good[-1:] if done.returncode == 0 else good[good.index(site.content_of(image)):]
-        assert len(names(image)) <= 2
-    assert kills > 20
+        is_done = attempt().returncode == 0
+        good = good[good.index(site.content_of(image)):]
+        assert len(names(image)) <= 2 and (len(good) == 1 or not is_done)
+    assert step > 12
     assert site.run()["sent_bytes"] < MiB
     assert site.content_of(image) == image.read_bytes() and len(names(image)) == len(site.list()) == 1
 

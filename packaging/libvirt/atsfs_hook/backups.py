@@ -29,7 +29,7 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from .definitions import DIRECTORY, KEPT
-from .domains import VIRSH, path_of, read_status, running_names, written_images
+from .domains import VIRSH, path_of, read_status, running_names, used_images, written_images
 from .evidence import without_evidence
 from .kept_domains import KeptDomain, domains_of, hosts_with_definitions
 
@@ -86,10 +86,15 @@ def images_of(domain: Element) -> list[str]:
     return sorted(set(written_images(domain).values()))
 
 
+def other_paths_of(domain: Element) -> list[str]:
+    texts = {text.strip() for element in domain.iter() for text in (element.text or "", *element.attrib.values())}
+    return sorted({text for text in texts.union(used_images(domain)) if text.startswith("/")} - set(images_of(domain)))
+
+
 def described(domain: Element, host: str, xml: bytes, is_live: bool, written: int) -> dict:
     return {"uuid": domain.findtext("uuid", ""), "name": domain.findtext("name", ""), "host": host,
-            "xml": os.fsdecode(xml), "images": images_of(domain), "is_live": is_live,
-            "has_agent": domain.find(AGENT) is not None, "written": written}
+            "xml": os.fsdecode(xml), "images": images_of(domain), "other_paths": other_paths_of(domain),
+            "is_live": is_live, "has_agent": domain.find(AGENT) is not None, "written": written}
 
 
 def defined_here(host: str) -> list[dict]:
@@ -328,9 +333,9 @@ REQUESTS: dict[str, Any] = {"backup-announce": announce, "backup-list": list_def
                             "backup-release": release_all, "backup-copy": copy}
 
 
-def serve(request: str) -> None:
+def serve(request: str, requests: dict[str, Any]) -> None:
     arguments = with_strings(json.loads(sys.stdin.readline()), lambda text: os.fsdecode(unquote_to_bytes(text)))
     try:
-        REQUESTS[request](**arguments)
+        requests[request](**arguments)
     except OSError as error:
         sys.exit(str(error))

@@ -33,13 +33,21 @@ Result<int64_t> parse_moment(std::string text) {
               text);
 }
 
-std::vector<Match> all_backups(const Listing& listing) {
+Result<std::vector<Match>> all_backups(const Listing& listing, const std::string& at) {
+  const bool is_a_name = at.starts_with(snapshot_prefix);
+  ASSIGN(const int64_t moment,
+         at.empty() || is_a_name ? Result<int64_t>(INT64_MAX) : parse_moment(at));
   std::vector<Match> all;
   for (const DiskRecord& record : listing.records) {
-    if (record.is_of_an_origin()) continue;
-    for (const Backup& backup : record.backups) all.push_back({&record, &backup, backup.file.path});
+    // A disk's order is that of its record, whatever the hosts' clocks have said.
+    int64_t rank = INT64_MIN;
+    for (const Backup& backup : record.backups) {
+      rank = std::max(rank + 1, backup.time);
+      if (!record.is_of_an_origin() && (is_a_name ? backup.name == at : backup.time <= moment))
+        all.push_back({&record, &backup, backup.file.path, rank});
+    }
   }
-  std::ranges::sort(all, {}, [](const Match& one) { return one.backup->time; });
+  std::ranges::sort(all, {}, &Match::rank);
   return all;
 }
 
@@ -63,23 +71,55 @@ Result<Matches> match_path(std::vector<Match> all, const std::string& name) {
     }
   }
   const auto file = only(all, [&](const Match& one) { return one.path == path; });
-  if (!file.empty()) return Matches{Matches::Kind::file, path, file};
+  const auto below = only(all, is_below);
+  if (!file.empty() && below.back().path == path) return Matches{Matches::Kind::file, path, file};
   // A file that has left the directory is no longer in it, which only its later backups show.
   std::set<const DiskRecord*> disks;
-  for (const Match& one : only(all, is_below)) disks.insert(one.record);
+  for (const Match& one : below) {
+    if (one.path != path) disks.insert(one.record);
+  }
   if (disks.empty())
-    return fail(Code::not_found, "there is no backup of {:?}; see `atsfs backup list`", name);
+    return fail(Code::not_found, "there is no such backup of {:?}; see `atsfs backup list`", name);
   return Matches{Matches::Kind::directory, path,
                  only(all, [&](const Match& one) { return disks.contains(one.record); })};
 }
 
-Result<std::vector<Match>> choose_for_a_vm(const std::vector<Match>& usable) {
-  for (auto newest = usable.rbegin(); newest != usable.rend(); ++newest) {
-    const Backup& backup = *newest->backup;
-    auto disks = only(usable, [&](const Match& one) { return one.backup->name == backup.name; });
-    if (disks.size() == backup.together.size()) return disks;
+// A cut may have left the mark on only one of the disks.
+std::vector<Match> only_whole(const std::vector<Match>& all) {
+  std::set<std::string> names;
+  std::set<const DiskRecord*> disks;
+  for (const Match& one : all) {
+    if (one.backup->is_whole) names.insert(one.backup->name);
   }
-  return fail(Code::not_found, "no backup of that time has all its disks; restore them one by one");
+  for (const Match& one : all) {
+    if (names.contains(one.backup->name)) disks.insert(one.record);
+  }
+  return only(all, [&](const Match& one) {
+    return names.contains(one.backup->name) || !disks.contains(one.record);
+  });
+}
+
+Result<std::vector<Match>> choose_for_a_vm(const std::vector<Match>& all) {
+  for (auto newest = all.rbegin(); newest != all.rend(); ++newest) {
+    const Backup& backup = *newest->backup;
+    auto disks = only(all, [&](const Match& one) { return one.backup->name == backup.name; });
+    if (disks.size() == backup.together.size()) return disks;
+    if (backup.is_whole) break;
+  }
+  return fail(Code::not_found,
+              "its backup lacks a disk; restore the others one by one, or choose with --at");
+}
+
+// A file and a directory may have had one name.
+void drop_the_older_of_namesakes(std::map<std::string, Match>& by_path) {
+  for (auto file = by_path.begin(); file != by_path.end();) {
+    const auto first = by_path.lower_bound(file->first + '/'),
+               end = by_path.lower_bound(file->first + char('/' + 1));
+    const bool is_older = std::any_of(
+        first, end, [&](const auto& one) { return one.second.rank > file->second.rank; });
+    if (!is_older) by_path.erase(first, end);
+    file = is_older ? by_path.erase(file) : std::next(file);
+  }
 }
 
 Result<std::vector<Match>> choose_by_path(const std::vector<Match>& usable,
@@ -94,19 +134,21 @@ Result<std::vector<Match>> choose_by_path(const std::vector<Match>& usable,
       return fail(Code::invalid, "two volumes have had a {}; name the disk {} or {}", one.path,
                   place->second.record->disk, record->disk);
     }
-    if (one.backup->time > place->second.backup->time) place->second = one;
+    if (one.rank > place->second.rank) place->second = one;
   }
+  drop_the_older_of_namesakes(by_path);
   std::vector<Match> chosen;
   chosen.reserve(by_path.size());
   for (const auto& [ignored, one] : by_path) chosen.push_back(one);
-  if (chosen.empty()) return fail(Code::not_found, "it has no good backup of that time");
+  if (chosen.empty()) return fail(Code::not_found, "it has no backup of that time");
   return chosen;
 }
 
 }  // namespace
 
-Result<Matches> find_matches(const Listing& listing, const std::string& name) {
-  std::vector<Match> all = all_backups(listing);
+Result<Matches> find_matches(const Listing& listing, const std::string& name,
+                             const std::string& at) {
+  ASSIGN(std::vector<Match> all, all_backups(listing, at));
   if (name.empty()) return Matches{Matches::Kind::directory, "", all};
   const auto disk = only(all, [&](const Match& one) { return one.record->disk == name; });
   if (!disk.empty()) return Matches{Matches::Kind::file, "", disk};
@@ -117,19 +159,17 @@ Result<Matches> find_matches(const Listing& listing, const std::string& name) {
   return match_path(std::move(all), name);
 }
 
-Result<std::vector<Match>> choose(const Matches& matches, const std::string& at) {
-  const bool is_a_name = at.starts_with(snapshot_prefix);
-  ASSIGN(const int64_t moment,
-         at.empty() || is_a_name ? Result<int64_t>(INT64_MAX) : parse_moment(at));
-  const auto usable = only(matches.backups, [&](const Match& one) {
-    const Backup& backup = *one.backup;
-    if (is_a_name) return backup.name == at && !backup.is_missing;
-    return backup.time <= moment && backup.is_sound() &&
-           (backup.is_whole || matches.kind != Matches::Kind::directory);
-  });
-  if (usable.empty())
-    return fail(Code::not_found, "it has no good backup of that time; see `atsfs backup list`");
-  if (matches.kind != Matches::Kind::vm) return choose_by_path(usable, matches.path);
+Status check_is_sound(const Match& match) {
+  if (match.backup->is_sound()) return ok();
+  return fail(Code::damaged, "the backup {} of {} is {}; `atsfs backup list` shows others for --at",
+              match.backup->name, match.path, match.backup->is_missing ? "missing" : "damaged");
+}
+
+Result<std::vector<Match>> choose(const Matches& matches) {
+  const std::vector<Match>& usable = matches.backups;
+  if (matches.kind == Matches::Kind::file) return choose_by_path(usable, matches.path);
+  if (matches.kind == Matches::Kind::directory)
+    return choose_by_path(only_whole(usable), matches.path);
   for (const Match& one : usable) {
     const VmFacts &vm = one.backup->vm, &newest = usable.back().backup->vm;
     if (vm.uuid == newest.uuid) continue;

@@ -129,7 +129,7 @@ Status Destination::put(const std::string& disk, const Backup& backup, const Ori
   return fail(answer ? encoded.error() : answer.error());
 }
 
-Result<std::vector<std::string>> Destination::commit(const std::vector<std::string>& disks,
+Result<std::vector<std::string>> Destination::commit(const std::map<std::string, uint64_t>& disks,
                                                      const std::string& keep) {
   ASSIGN(const Json answer, call({{"command", "commit"}, {"disks", disks}, {"keep", keep}}));
   return convert<std::vector<std::string>>(answer);

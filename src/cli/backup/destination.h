@@ -43,8 +43,9 @@ class Destination {
   // `open` is not called if that snapshot is there already. `count` hears of the bytes sent.
   Status put(const std::string& disk, const Backup& backup, const OriginFacts& origin,
              const std::function<Result<Stream>()>& open, const std::function<void(size_t)>& count);
-  // Notes which backups are whole, and prunes. Returns what went wrong with the pruning.
-  Result<std::vector<std::string>> commit(const std::vector<std::string>& disks,
+  // Notes which backups are whole, and prunes. `disks` has the newest of each. Returns what went
+  // wrong with the pruning.
+  Result<std::vector<std::string>> commit(const std::map<std::string, uint64_t>& disks,
                                           const std::string& keep);
   // As Store::read(). `use` must read the stream to its end, or fail.
   Status get(const std::string& disk, uint64_t identity, bool from_origin,

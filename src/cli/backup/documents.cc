@@ -112,6 +112,11 @@ fs::path spread(const fs::path& directory, const std::string& name, std::string_
 
 Status make_parent(const fs::path& path) { return make_directory(path.parent_path()); }
 
+bool is_taken(const fs::path& path) {
+  std::error_code ignored;
+  return exists(symlink_status(path, ignored));
+}
+
 fs::path nearest_that_exists(const fs::path& path) {
   std::error_code ignored;
   fs::path nearest = absolute(path, ignored);

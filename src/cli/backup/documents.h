@@ -42,6 +42,8 @@ Status make_directory(const fs::path& path);
 fs::path spread(const fs::path& directory, const std::string& name, std::string_view ending = "");
 // The XX of such a path, unless it is there.
 Status make_parent(const fs::path& path);
+// By anything, even a link that leads nowhere.
+bool is_taken(const fs::path& path);
 // That path made absolute, or else a directory above it.
 fs::path nearest_that_exists(const fs::path& path);
 // In order. A directory that is missing has none.

@@ -15,14 +15,6 @@ constexpr int most_readings = 20;
 
 using Snapshots = std::vector<ListedSnapshot>;
 
-// A snapshot that other images begin as.
-struct Origin {
-  SourceFile image;
-  ListedSnapshot snapshot;
-
-  OriginFacts facts() const { return {snapshot.id.identity.value, image.place}; }
-};
-
 struct Member {
   const OpenDisk& disk;
   bool is_small = false, is_new = false, has_arrived = false;
@@ -53,12 +45,12 @@ class GroupBackup {
   Result<GroupResult> run() {
     for (const OpenDisk& disk : order_.disks) TRY(prepare(members_.emplace_back(disk)));
     Status status = take_snapshots();
-    std::vector<std::string> arrived;
+    std::map<std::string, uint64_t> arrived;
     for (const bool is_taken = status.has_value(); Member & member : members_) {
       const Status sent = is_taken ? send(member) : status;
       if (status) status = sent;
       member.has_arrived = sent.has_value();
-      if (sent) arrived.push_back(member.disk.identity);
+      if (sent) arrived[member.disk.identity] = member.backup.identity;
     }
     if (!arrived.empty()) {
       const auto problems = destination_.commit(arrived, order_.job.keep);
@@ -88,9 +80,18 @@ class GroupBackup {
   // The base is the newest snapshot that both sides have.
   Status prepare(Member& member) {
     const OpenDisk& disk = member.disk;
-    ASSIGN(const DiskRecord record, destination_.describe(disk.identity));
+    ASSIGN(DiskRecord record, destination_.describe(disk.identity));
+    // A new rule may be what makes room for this backup.
+    if (const std::string& keep = order_.job.keep;
+        !record.backups.empty() && !keep.empty() && keep != record.keep) {
+      TRY(destination_.commit({{disk.identity, record.newest()}}, keep));
+      ASSIGN(record, destination_.describe(disk.identity));
+    }
+    member.backup.follows = record.newest();
     ASSIGN(member.before, disk.source.snapshots());
-    member.is_small = disk.identity.contains("-at-");
+    member.is_small = is_of_a_small_file(disk.identity);
+    if (!member.is_small && record.backups.empty())
+      TRY(keep_disk_identity(*disk.source.volume, disk.file.number(), disk.identity));
     member.is_new = record.backups.empty();
     for (const ListedSnapshot& snapshot : member.before) {
       const Backup* const copy = record.find(snapshot.id.identity.value);
@@ -128,6 +129,7 @@ class GroupBackup {
       if (!file) return fail_with_errno(Code::stale, "cannot open {}", base.path.string());
       ASSIGN(member.backup.backing_files.emplace_back(),
              facts_of(*source.volume, source.volume->place_of(base.path), file.number()));
+      member.backup.backing_files.back().path = base.name;
     }
     return ok();
   }
@@ -201,16 +203,8 @@ class GroupBackup {
     return ok();
   }
 
-  // Nothing if it is no clone, or its origin has been deleted.
   Result<std::optional<Origin>> origin_of(const SourceFile& file) const {
-    const SourceFile* const image =
-        order_.grouping.surveys.at(file.volume->id)->find(file.origin.file);
-    if (!image) return std::nullopt;
-    ASSIGN(const Snapshots snapshots, image->snapshots());
-    for (const ListedSnapshot& snapshot : snapshots) {
-      if (snapshot.id.epoch == file.origin.epoch) return Origin{*image, snapshot};
-    }
-    return std::nullopt;
+    return order_.grouping.surveys.at(file.volume->id)->origin_of(file);
   }
 
   // A template shares its content with its clones, so it is sent as if it were one of them.
@@ -232,8 +226,9 @@ class GroupBackup {
       stream->header.is_of_a_clone = true;
       return stream;
     };
-    return destination_.put(disk, backup, origin ? origin->facts() : OriginFacts(), open,
-                            order_.count_bytes);
+    OriginFacts facts = origin ? origin->facts() : OriginFacts();
+    facts.is_its_own = origin && origin->snapshot.id.file == snapshot.id.file;
+    return destination_.put(disk, backup, facts, open, order_.count_bytes);
   }
 
   Status send_origin(const Origin& origin) {

@@ -150,7 +150,11 @@ Status JobBoard::remove(const Job& job) const {
 }
 
 Result<std::optional<Claim>> JobBoard::claim_disk(const Job& job, const std::string& disk) const {
-  return Claim::try_to_take(spread(path_ / "claims", job.destination + "-" + disk));
+  return claim(job.destination + "-" + disk);
+}
+
+Result<std::optional<Claim>> JobBoard::claim(const std::string& name) const {
+  return Claim::try_to_take(spread(path_ / "claims", name));
 }
 
 Result<FileDescriptor> JobBoard::take_part(const Job& job, const std::string& host) const {

@@ -85,6 +85,8 @@ class JobBoard {
   Status remove(const Job& job) const;
 
   Result<std::optional<Claim>> claim_disk(const Job& job, const std::string& disk) const;
+  // For other work on a file that only one command may do at a time.
+  Result<std::optional<Claim>> claim(const std::string& name) const;
   Result<FileDescriptor> take_part(const Job& job, const std::string& host) const;
   bool takes_part(const Job& job, const std::string& host) const;
   bool has_anyone_at_work(const Job& job) const;

@@ -40,11 +40,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmFacts, uuid, name, xml, left_o
 // The snapshot of which a disk was a clone.
 struct OriginFacts {
   uint64_t identity = 0;
-  std::string place;  // of its image, within the volume
+  std::string place;        // of its image, within the volume
+  bool is_its_own = false;  // the disk is that image
 
   std::string disk() const { return "origin-" + in_hex(identity); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OriginFacts, identity, place)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OriginFacts, identity, place, is_its_own)
 
 struct Backup {
   uint64_t identity = 0;  // of the snapshot
@@ -54,7 +55,8 @@ struct Backup {
   std::string consistency;  // "frozen", "idle" or "crash"
   std::string volume;
   FileFacts file;
-  std::vector<FileFacts> backing_files;
+  uint64_t follows = 0;  // the newest that the destination had before this one was taken
+  std::vector<FileFacts> backing_files;  // each one's path is as the header above it has it
   VmFacts vm;
   std::vector<std::string> together;  // all those disks
   bool is_whole = false;              // they have all arrived
@@ -64,8 +66,8 @@ struct Backup {
   bool is_sound() const { return !is_damaged && !is_missing; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backup, identity, name, time, hour, consistency,
-                                                volume, file, backing_files, vm, together, is_whole,
-                                                is_damaged, is_missing)
+                                                volume, file, follows, backing_files, vm, together,
+                                                is_whole, is_damaged, is_missing)
 
 struct DiskRecord {
   std::string disk;             // letters, digits and `-`
@@ -77,6 +79,7 @@ struct DiskRecord {
     const auto found = std::ranges::find(backups, identity, &Backup::identity);
     return found == backups.end() ? nullptr : &*found;
   }
+  uint64_t newest() const { return backups.empty() ? 0 : backups.back().identity; }
   bool is_of_an_origin() const { return disk.starts_with("origin-"); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, disk, backups, keep, origin)

@@ -118,13 +118,23 @@ class Repository {
     return Json(record);
   }
 
-  Result<Json> list() const {
-    ASSIGN(const std::vector<std::string> parts, names_in(directory_ / "records"));
-    std::vector<std::string> names;
-    for (const std::string& part : parts) {
-      ASSIGN(const std::vector<std::string> some, names_in(directory_ / "records" / part));
-      names.insert(names.end(), some.begin(), some.end());
+  // Also those that have lost their record.
+  Result<std::set<std::string>> all_disks() const {
+    std::set<std::string> disks;
+    for (const fs::path& top : {directory_ / "records", directory_ / "data"}) {
+      ASSIGN(const std::vector<std::string> parts, names_in(top));
+      for (const std::string& part : parts) {
+        ASSIGN(const std::vector<std::string> names, names_in(top / part));
+        for (const fs::path name : names) {
+          if (disk_in(name.stem().string())) disks.insert(name.stem());
+        }
+      }
     }
+    return disks;
+  }
+
+  Result<Json> list() const {
+    ASSIGN(const std::set<std::string> disks, all_disks());
     Json records = Json::array(), problems = Json::array();
     Pipeline<Result<DiskRecord>> loads;
     auto take = [&] {
@@ -133,10 +143,9 @@ class Repository {
       for (Backup& backup : record->backups) backup.vm.xml.clear();
       records.push_back(*record);
     };
-    for (const fs::path name : names) {
-      if (name.extension() != ".json") continue;
+    for (const std::string& disk : disks) {
       while (loads.is_full()) take();
-      loads.add(0, std::bind_front(&Repository::load, this, name.stem().string()));
+      loads.add(0, std::bind_front(&Repository::load, this, disk));
     }
     while (!loads.is_empty()) take();
     return Json{{"records", records}, {"problems", problems}};
@@ -149,6 +158,9 @@ class Repository {
     ASSIGN(DiskRecord record, load(disk));
     const Backup* const there = record.find(backup.identity);
     if (there && there->is_sound()) return Json{{"is_wanted", false}};
+    // Or one that was delayed would count as the newest, and prune a later one.
+    if (!record.is_of_an_origin() && record.newest() != backup.follows)
+      return fail(Code::stale, "another backup of it has arrived meanwhile");
     std::erase_if(record.backups,
                   [&](const Backup& one) { return one.identity == backup.identity; });
     TRY(wire_.send({{"result", {{"is_wanted", true}}}}));
@@ -180,15 +192,18 @@ class Repository {
 
   // Nothing is pruned until every disk has its marks.
   Result<Json> commit(const Json& request) {
-    ASSIGN(const auto disks, field<std::set<std::string>>(request, "disks"));
+    using Newest = std::map<std::string, uint64_t>;
+    ASSIGN(const Newest disks, field<Newest>(request, "disks"));
     ASSIGN(const auto keep, field<std::string>(request, "keep"));
     std::vector<Claim> claims;
     std::vector<DiskRecord> records;
-    for (const std::string& disk : disks) {
+    for (const auto& [disk, newest] : disks) {
       TRY(disk_in(disk));
       ASSIGN(Claim held, claim(disk));
       claims.push_back(std::move(held));
       ASSIGN(records.emplace_back(), load(disk));
+      if (records.back().newest() != newest)
+        return fail(Code::stale, "another backup of it has arrived meanwhile");
     }
     for (DiskRecord& record : records) {
       bool has_changed = !keep.empty() && std::exchange(record.keep, keep) != keep;
@@ -201,7 +216,11 @@ class Repository {
         ASSIGN(const bool has_fewer, drop_expired(record));
         has_changed |= has_fewer;
       }
-      if (has_changed) TRY(save(record));
+      // A full destination must be able to make room. What goes then counts as missing.
+      if (has_changed && !save(record)) {
+        if (records.size() == 1) TRY(store_->prune(record));
+        TRY(save(record));
+      }
     }
     Json problems = Json::array();
     for (DiskRecord& record : records) {

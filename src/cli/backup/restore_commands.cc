@@ -43,9 +43,9 @@ Result<int> list(const Options& options) {
   ASSIGN(const Address address, options.address());
   Destination destination(address);
   ASSIGN(const Listing listing, listing_of(destination));
-  ASSIGN(Matches matches, find_matches(listing, options.name));
+  ASSIGN(Matches matches, find_matches(listing, options.name, ""));
   std::ranges::sort(matches.backups, {},
-                    [](const Match& one) { return std::tie(one.path, one.backup->time); });
+                    [](const Match& one) { return std::tie(one.path, one.rank); });
   OrderedJson rows = OrderedJson::array();
   Table table{{"FILE", "VM", "TIME", "SIZE", "TAKEN", "STATE", "BACKUP", "DISK"}};
   for (const Match& match : matches.backups) {
@@ -121,11 +121,19 @@ Result<int> restore(const Options& options) {
   std::vector<Destination> destinations;
   while (destinations.size() < options.workers()) destinations.emplace_back(address);
   ASSIGN(const Listing listing, listing_of(destinations[0]));
-  ASSIGN(const Matches matches, find_matches(listing, options.name));
-  ASSIGN(const std::vector<Match> chosen, choose(matches, options.at.value_or("")));
+  ASSIGN(const Matches matches, find_matches(listing, options.name, options.at.value_or("")));
+  ASSIGN(const std::vector<Match> chosen, choose(matches));
   std::vector<Restoration> all;
   all.reserve(chosen.size());
-  for (const Match& match : chosen) all.push_back({match, target_of(match, matches, options)});
+  std::vector<Match> lost;
+  for (const Match& match : chosen) {
+    // One that is asked for by its name is tried, since its verification may have been wrong.
+    const bool is_sound =
+        check_is_sound(match) || (options.at == match.backup->name && !match.backup->is_missing);
+    if (!is_sound && matches.kind != Matches::Kind::directory) TRY(check_is_sound(match));
+    if (is_sound) all.push_back({match, target_of(match, matches, options)});
+    if (!is_sound) lost.push_back(match);
+  }
   const RestoreRules rules{options.force, !options.as, options.ignore_backing_files};
   TRY(check_restorations(all, rules));
   Meter meter(options.progress);
@@ -137,6 +145,7 @@ Result<int> restore(const Options& options) {
     failed.push_back({{"path", path}, {"problem", error.message}});
     meter.complain(path + " failed: " + error.message);
   };
+  for (const Match& match : lost) note_failure(match.path, check_is_sound(match).error());
   for (size_t index = 0; index < all.size(); ++index) {
     const auto& [match, target, is_done] = all[index];
     if (!outcomes[index]) {

@@ -28,11 +28,6 @@ bool is_as_in(const fs::path& path, const FileFacts& facts) {
          status.st_mtim.tv_sec * (1s / 1ns) + status.st_mtim.tv_nsec == facts.modified;
 }
 
-bool is_taken(const fs::path& path) {
-  std::error_code ignored;
-  return exists(symlink_status(path, ignored));
-}
-
 Status check_is_that_disk(const Restoration& one, int file, const std::string& mark) {
   const std::string& disk = one.match.record->disk;
   if (mark.starts_with(disk + " ")) return ok();
@@ -71,13 +66,15 @@ Status check_target(Restoration& one, RestoreRules rules) {
 
 // An overlay on any other content is a ruined disk.
 Status check_backing_files(const Restoration& one, const std::vector<Restoration>& all) {
-  const Backup& overlay = *one.match.backup;
-  const std::string root =
-      one.match.path.substr(0, one.match.path.size() - overlay.file.place.size());
-  for (const FileFacts& base : overlay.backing_files) {
-    const std::string path = root + base.place;
-    const auto restored =
-        std::ranges::find(all, path, [](const Restoration& other) { return other.match.path; });
+  fs::path named = one.target;
+  for (const FileFacts& base : one.match.backup->backing_files) {
+    std::error_code ignored;
+    named = named.parent_path() / base.path;
+    const fs::path path = weakly_canonical(named, ignored);
+    const auto restored = std::ranges::find_if(all, [&](const Restoration& other) {
+      return other.target.filename() == path.filename() &&
+             weakly_canonical(other.target, ignored) == path;
+    });
     const FileFacts* const coming = restored == all.end() ? nullptr : &restored->match.backup->file;
     if (coming ? coming->modified == base.modified && coming->size == base.size
                : is_as_in(path, base))
@@ -85,7 +82,7 @@ Status check_backing_files(const Restoration& one, const std::vector<Restoration
     return fail(Code::invalid,
                 "{} needs its backing file {} as it was then. Restore that first, or give "
                 "--ignore-backing-files",
-                one.match.path, path);
+                one.target.string(), path.string());
   }
   return ok();
 }
@@ -95,17 +92,7 @@ Status drop_passing_snapshot(const fs::path& image) {
   return delete_snapshot({image, passing_snapshot});
 }
 
-Status discard(const fs::path& draft) {
-  if (!is_taken(draft)) return ok();
-  if (find_mount(draft)) TRY(delete_snapshots(draft, std::nullopt));
-  if (unlink(draft.c_str()) == 0) return ok();
-  return fail_with_errno(Code::io, "cannot remove {}", draft.string());
-}
-
-bool is_a_template(const Match& match) {
-  return match.record->origin.identity != 0 &&
-         match.record->origin.place == match.backup->file.place;
-}
+bool is_a_template(const Match& match) { return match.record->origin.is_its_own; }
 
 class Restorer {
  public:
@@ -160,13 +147,8 @@ class Restorer {
   }
 
   Status pass_on(Stream& stream, const fs::path& image, const std::vector<std::string>& options) {
-    Stream counted{stream.header, [&](Bytes& data) {
-                     const Result<StreamRecord> record = stream.next(data);
-                     meter_.add_bytes(data.size());
-                     return record;
-                   }};
-    counted.header.mode = 0600;
-    return receive_into(image, counted, options);
+    stream.header.mode = 0600;
+    return receive_into(image, stream, options, std::bind_front(&Meter::add_bytes, &meter_));
   }
 
   Status receive(const fs::path& image, bool from_origin, const std::vector<std::string>& options) {
@@ -219,13 +201,14 @@ class Restorer {
 };
 
 std::vector<fs::path> templates_for(const Restoration& one, const std::vector<Restoration>& all) {
-  const std::string& place = one.match.record->origin.place;
+  const OriginFacts& origin = one.match.record->origin;
   std::vector<fs::path> images;
   for (const Restoration& other : all) {
-    if (other.match.backup->file.place == place) images.push_back(other.target);
+    if (is_a_template(other.match) && other.match.record->origin.identity == origin.identity)
+      images.push_back(other.target);
   }
   if (const auto mount = find_mount(nearest_that_exists(one.target)))
-    images.emplace_back(mount->mountpoint.native() + place);
+    images.emplace_back(mount->mountpoint.native() + origin.place);
   return images;
 }
 

@@ -176,12 +176,15 @@ Result<Stream> stream_of_snapshot(const ListedSnapshot& snapshot,
   return fail(Code::stale, "{} has been replaced meanwhile", snapshot.path());
 }
 
-Status receive_into(const fs::path& image, Stream& stream, std::vector<std::string> options) {
+Status receive_into(const fs::path& image, Stream& stream, std::vector<std::string> options,
+                    const std::function<void(size_t)>& count) {
   options.insert(options.begin(), {"receive", image});
   ASSIGN(const auto child, Child::start_atsfs(std::move(options)));
   Status written;
-  const Status status = encode(
-      stream, [&](std::span<const uint8_t> bytes) { return written = child->wire().write(bytes); });
+  const Status status = encode(stream, [&](std::span<const uint8_t> bytes) {
+    if (count) count(bytes.size());
+    return written = child->wire().write(bytes);
+  });
   const Status received = child->finish();
   return status || !written ? (received ? status : received) : status;
 }

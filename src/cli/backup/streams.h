@@ -26,9 +26,10 @@ Stream stream_of_bytes(StreamHeader header, std::string content);
 // From `atsfs send`. It fails if the names have come to mean other snapshots.
 Result<Stream> stream_of_snapshot(const ListedSnapshot& snapshot,
                                   const std::optional<ListedSnapshot>& base);
-// Through `atsfs receive`, with those options.
+// Through `atsfs receive`, with those options. `count` hears of the bytes.
 Status receive_into(const std::filesystem::path& image, Stream& stream,
-                    std::vector<std::string> options = {});
+                    std::vector<std::string> options = {},
+                    const std::function<void(size_t)>& count = {});
 
 // One stream with the effect of all. Each is the base of the next.
 Stream merge(std::vector<Stream> chain);

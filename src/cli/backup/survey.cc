@@ -11,13 +11,14 @@
 #include "check/reading/catalog.h"
 #include "check/reading/registry.h"
 #include "cli/report.h"
+#include "cli/snapshot_calls.h"
 #include "layout/policy.h"
 
 namespace atsfs::cli::backup {
 namespace {
 
-// "OWN INHERITED". The first shows that the attribute has not been copied to another file.
-constexpr const char* inherited_xattr = "trusted.atsfs.backed_up_as";
+// "OWN DISK". The first shows that the attribute has not been copied to another file.
+constexpr const char* identity_xattr = "trusted.atsfs.backed_up_as";
 
 std::string writer_of(const LeaseRecord& lease, const check::Registry& registry) {
   return registry.is_active(lease.writer) && !lease.background ? registry.name_of(lease.writer)
@@ -40,9 +41,12 @@ Task<Result<int>> read_holder(FileId file, std::string* holder, const check::Rea
   co_return 0;
 }
 
+bool is_unfinished(const std::string& place) {
+  return fs::path(place).filename().native().starts_with(unfinished_prefix);
+}
+
 bool is_ours(const std::string& place) {
-  return is_within(place, "/.domains") || is_within(place, "/.backups") ||
-         fs::path(place).filename().native().starts_with(unfinished_prefix);
+  return is_within(place, "/.domains") || is_within(place, "/.backups") || is_unfinished(place);
 }
 
 Task<Result<int>> read_files(std::shared_ptr<const SourceVolume> volume, Survey* survey,
@@ -53,16 +57,20 @@ Task<Result<int>> read_files(std::shared_ptr<const SourceVolume> volume, Survey*
   for (const auto& [index, entry] : catalog.files()) {
     if (index == root_directory.index || (!entry.is_linked() && !entry.is_damaged())) continue;
     const std::string place = catalog.path_of(index);
+    if (is_unfinished(place)) survey->unfinished.push_back(place);
     if (is_ours(place)) continue;
     if (entry.is_damaged() || !place.starts_with('/')) {
       survey->unreadable.push_back(place);
       continue;
     }
     survey->places[catalog.id_of(index)] = place;
-    if (entry.is_directory()) continue;
+    if (entry.is_directory()) {
+      survey->directories.push_back(place);
+      continue;
+    }
     const LeaseRecord& lease = entry.lease->record;
-    survey->files[place] = {volume, catalog.id_of(index), place, writer_of(lease, registry),
-                            lease.origin};
+    survey->files[place] = {volume,       catalog.id_of(index), place, writer_of(lease, registry),
+                            lease.origin, lease.is_protected};
   }
   co_return 0;
 }
@@ -77,7 +85,8 @@ Owner owner_in(const struct stat& status) {
 
 // Others are about where the file is now, and would be wrong on a copy.
 bool is_worth_keeping(std::string_view xattr) {
-  if (xattr.starts_with("trusted.")) return xattr == caps_xattr || xattr == weight_xattr;
+  if (xattr.starts_with("trusted."))
+    return xattr == caps_xattr || xattr == weight_xattr || xattr == total_limit_xattr;
   return xattr.starts_with("user.") && xattr != "user.atsfs.received" &&
          xattr != "user.atsfs.restored";
 }
@@ -145,17 +154,17 @@ Result<std::vector<ListedSnapshot>> SourceFile::snapshots() const {
 Result<std::string> disk_identity(const SourceVolume& volume, const std::string& place, int file) {
   struct stat status{};
   if (fstat(file, &status) != 0) return fail_with_errno(Code::io, "cannot stat {}", place);
-  if (uint64_t(status.st_size) < least_image_bytes)
-    return fmt::format("{}-at-{}", volume.id, in_hex(XXH3_64bits(place.data(), place.size())));
   const std::string own = own_identity(volume, status);
-  ASSIGN(const auto inherited, read_xattr(file, inherited_xattr));
-  return inherited && inherited->starts_with(own + ' ') ? inherited->substr(own.size() + 1) : own;
+  ASSIGN(const auto kept, read_xattr(file, identity_xattr));
+  if (kept && kept->starts_with(own + ' ')) return kept->substr(own.size() + 1);
+  if (uint64_t(status.st_size) >= least_image_bytes) return own;
+  return fmt::format("{}-at-{}", volume.id, in_hex(XXH3_64bits(place.data(), place.size())));
 }
 
-Status inherit_disk_identity(const SourceVolume& volume, int file, const std::string& disk) {
+Status keep_disk_identity(const SourceVolume& volume, int file, const std::string& disk) {
   struct stat status{};
-  if (fstat(file, &status) != 0) return fail_with_errno(Code::io, "cannot stat the copy");
-  return write_xattr(file, inherited_xattr, own_identity(volume, status) + ' ' + disk);
+  if (fstat(file, &status) != 0) return fail_with_errno(Code::io, "cannot stat the image");
+  return write_xattr(file, identity_xattr, own_identity(volume, status) + ' ' + disk);
 }
 
 Result<std::shared_ptr<const Survey>> Survey::of(std::shared_ptr<const SourceVolume> volume) {
@@ -168,6 +177,16 @@ const SourceFile* Survey::find(FileId id) const {
   const auto place = places.find(id);
   const auto file = place == places.end() ? files.end() : files.find(place->second);
   return file == files.end() ? nullptr : &file->second;
+}
+
+Result<std::optional<Origin>> Survey::origin_of(const SourceFile& file) const {
+  const SourceFile* const image = find(file.origin.file);
+  if (!image) return std::nullopt;
+  ASSIGN(const std::vector<ListedSnapshot> snapshots, image->snapshots());
+  for (const ListedSnapshot& snapshot : snapshots) {
+    if (snapshot.id.epoch == file.origin.epoch) return Origin{*image, snapshot};
+  }
+  return std::nullopt;
 }
 
 std::vector<const SourceFile*> Survey::within(const std::string& place) const {
@@ -207,7 +226,8 @@ Result<FileFacts> facts_of(const SourceVolume& volume, const std::string& place,
     ASSIGN(const auto value, read_xattr(file, name));
     if (value) facts.xattrs.emplace_back(name, *value);
   }
-  for (fs::path above = fs::path(place).parent_path(); above != "/"; above = above.parent_path()) {
+  for (fs::path above = fs::path(place).parent_path(); above.has_relative_path();
+       above = above.parent_path()) {
     if (stat(volume.path_of(above).c_str(), &status) != 0)
       return fail_with_errno(Code::stale, "cannot stat {}", above.string());
     facts.directories.push_back(owner_in(status));
@@ -221,11 +241,19 @@ Status apply_facts(const fs::path& path, const FileFacts& facts) {
     if (setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0 && is_on_a_volume)
       return fail_with_errno(Code::io, "cannot set {} of {}", name, path.string());
   }
-  const timespec modified{facts.modified / (1s / 1ns), facts.modified % (1s / 1ns)};
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(facts.modified));
+  const timespec modified{seconds.count(), facts.modified - seconds / 1ns};
   const std::array<timespec, 2> times{timespec{.tv_nsec = UTIME_OMIT}, modified};
   if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) != 0)
     return fail_with_errno(Code::io, "cannot set the time of {}", path.string());
   return give_to(path, facts.owner);
+}
+
+Status discard(const fs::path& draft) {
+  if (!is_taken(draft)) return ok();
+  if (find_mount(draft)) TRY(delete_snapshots(draft, std::nullopt));
+  if (unlink(draft.c_str()) == 0) return ok();
+  return fail_with_errno(Code::io, "cannot remove {}", draft.string());
 }
 
 Status make_directories_for(const fs::path& path, const FileFacts& facts) {

@@ -34,6 +34,7 @@ struct SourceFile {
   std::string place;  // like /acme/web.raw
   std::string holder;
   CloneOrigin origin;
+  bool is_protected = false;
 
   fs::path path() const { return volume->path_of(place); }
   // Code::stale if it no longer has that name.
@@ -44,19 +45,32 @@ struct SourceFile {
 // What a destination calls the open `file`. An image keeps it through renames and moves. A small
 // file goes by its place, since programs replace such files to change them.
 Result<std::string> disk_identity(const SourceVolume& volume, const std::string& place, int file);
-// For an image that takes another's place, and so goes on with its backups.
-Status inherit_disk_identity(const SourceVolume& volume, int file, const std::string& disk);
+inline bool is_of_a_small_file(std::string_view disk) { return disk.contains("-at-"); }
+// From now on it is that disk, even if it shrinks, or is the copy that has taken that one's place.
+Status keep_disk_identity(const SourceVolume& volume, int file, const std::string& disk);
+
+// A snapshot that other images begin as.
+struct Origin {
+  SourceFile image;
+  ListedSnapshot snapshot;
+
+  OriginFacts facts() const { return {snapshot.id.identity.value, image.place}; }
+};
 
 struct Survey {
   static Result<std::shared_ptr<const Survey>> of(std::shared_ptr<const SourceVolume> volume);
 
   const SourceFile* find(FileId id) const;
+  // Nothing if it is no clone, or its origin has been deleted.
+  Result<std::optional<Origin>> origin_of(const SourceFile& file) const;
   // At or below that place, where "" is the root.
   std::vector<const SourceFile*> within(const std::string& place) const;
 
   std::map<std::string, SourceFile> files;  // by place; none of atsfs's own
   std::map<FileId, std::string> places;     // of those, and of directories
   std::vector<std::string> unreadable;      // damaged files, which may be anywhere
+  std::vector<std::string> unfinished;      // places with the unfinished_prefix
+  std::vector<std::string> directories;
 };
 
 bool is_within(std::string_view place, std::string_view directory);
@@ -67,6 +81,8 @@ Status write_xattr(int file, const std::string& name, const std::string& value);
 Result<FileFacts> facts_of(const SourceVolume& volume, const std::string& place, int file);
 // All but its path and its directories.
 Status apply_facts(const fs::path& path, const FileFacts& facts);
+// Removes a file that is not whole, with its snapshots, if it is there.
+Status discard(const fs::path& draft);
 // Makes those above `path` that are missing.
 Status make_directories_for(const fs::path& path, const FileFacts& facts);
 

@@ -5,18 +5,6 @@ namespace {
 
 constexpr const char* hook = "/etc/libvirt/hooks/qemu.d/atsfs";
 
-Result<Json> answer_of(Child& helper) {
-  const Result<Json> answer = helper.wire().receive();
-  if (!answer) return fail(Code::io, "libvirt's hook: {}", helper.explain(answer.error()).message);
-  return answer;
-}
-
-Result<std::shared_ptr<Child>> start_hook(const std::string& request, const Json& arguments) {
-  ASSIGN(auto helper, Child::start({hook, "-", "backup-" + request}));
-  std::ignore = helper->wire().send(arguments);  // the answer that does not come says more
-  return helper;
-}
-
 Json place_of(const SourceVolume& volume) {
   return {{"mountpoint", volume.mountpoint.string()}, {"host", volume.host}};
 }
@@ -31,12 +19,14 @@ class Grouper {
 
   Result<Grouping> run() {
     if (has_hook()) {
-      ASSIGN(const Json listed, ask_hook("list", place_of(*volume_)));
+      ASSIGN(const Json listed, ask_hook("backup-list", place_of(*volume_)));
       ASSIGN(result_.hosts_with_timers, field<std::set<std::string>>(listed, "hosts_with_timers"));
       ASSIGN(auto definitions, field<std::vector<Definition>>(listed, "definitions"));
       std::ranges::sort(definitions, std::greater(), std::bind_front(&Grouper::rank_of, this));
       for (std::set<std::string> seen; const Definition& vm : definitions) {
-        if (seen.insert(vm.uuid).second) TRY(add(vm));
+        if (!seen.insert(vm.uuid).second) continue;
+        result_.vms.push_back(vm);
+        TRY(add(vm));
       }
     }
     for (const SourceFile* file : survey_.within(place_)) {
@@ -114,6 +104,18 @@ class Grouper {
 
 }  // namespace
 
+Result<Json> answer_of(Child& helper) {
+  const Result<Json> answer = helper.wire().receive();
+  if (!answer) return fail(Code::io, "libvirt's hook: {}", helper.explain(answer.error()).message);
+  return answer;
+}
+
+Result<std::shared_ptr<Child>> start_hook(const std::string& request, const Json& arguments) {
+  ASSIGN(auto helper, Child::start({hook, "-", request}));
+  std::ignore = helper->wire().send(arguments);  // the answer that does not come says more
+  return helper;
+}
+
 bool has_hook() { return access(hook, F_OK) == 0; }
 
 Result<Json> ask_hook(const std::string& request, const Json& arguments) {
@@ -130,12 +132,12 @@ Result<Grouping> Grouping::of(const std::shared_ptr<const SourceVolume>& volume,
 }
 
 Status announce_this_host(const SourceVolume& volume) {
-  if (has_hook()) TRY(ask_hook("announce", place_of(volume)));
+  if (has_hook()) TRY(ask_hook("backup-announce", place_of(volume)));
   return ok();
 }
 
 Status release_leftovers(const SourceVolume& volume) {
-  TRY(ask_hook("release", {{"mountpoint", volume.mountpoint.string()}}));
+  TRY(ask_hook("backup-release", {{"mountpoint", volume.mountpoint.string()}}));
   return ok();
 }
 
@@ -147,7 +149,7 @@ Result<Hold> Hold::begin(const SourceVolume& volume, const Definition& vm, bool 
                   {"images", vm.images},
                   {"must_be_still", must_be_still},
                   {"can_wait", can_wait}});
-  ASSIGN(const auto helper, start_hook("hold", request));
+  ASSIGN(const auto helper, start_hook("backup-hold", request));
   ASSIGN(const Json answer, answer_of(*helper));
   if (const auto reason = field<std::string>(answer, "later"))
     return fail(Code::stale, "{} {}", vm.name, *reason);
@@ -164,7 +166,7 @@ Result<std::string> Hold::end() {
 }
 
 Result<std::string> definition_of_a_copy(const VmFacts& vm, const Renames& renames) {
-  ASSIGN(const Json answer, ask_hook("copy", {{"xml", vm.xml}, {"renames", renames}}));
+  ASSIGN(const Json answer, ask_hook("backup-copy", {{"xml", vm.xml}, {"renames", renames}}));
   return field<std::string>(answer, "xml");
 }
 

@@ -12,13 +12,14 @@ namespace atsfs::cli::backup {
 // One host's definition of a VM. It may be out of date.
 struct Definition {
   std::string uuid, name, host, xml;
-  std::vector<std::string> images;  // that it writes
-  bool is_live = false;             // its host has said that it runs there
+  std::vector<std::string> images;       // that it writes
+  std::vector<std::string> other_paths;  // all else that it names
+  bool is_live = false;                  // its host has said that it runs there
   bool has_agent = false;
   int64_t written = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Definition, uuid, name, host, xml, images, is_live,
-                                                has_agent, written)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Definition, uuid, name, host, xml, images,
+                                                other_paths, is_live, has_agent, written)
 
 // What is backed up at one instant: the disks of a VM, or one other file.
 struct Group {
@@ -34,6 +35,7 @@ struct Grouping {
                              const std::shared_ptr<const Survey>& survey, const std::string& place);
 
   std::vector<Group> groups;
+  std::vector<Definition> vms;  // the one that counts, of each VM that any host has
   std::map<std::string, std::shared_ptr<const Survey>> surveys;  // by the volume's id
   std::set<std::string> hosts_with_timers;
 };
@@ -68,7 +70,10 @@ class Hold {
 using Renames = std::vector<std::pair<std::string, std::string>>;
 // The XML of another VM, which has those files in place of the first one's.
 Result<std::string> definition_of_a_copy(const VmFacts& vm, const Renames& renames);
-// The hook's other requests.
+
+// For the hook's other requests. The first is for one that answers more than once.
+Result<std::shared_ptr<Child>> start_hook(const std::string& request, const Json& arguments);
+Result<Json> answer_of(Child& helper);
 Result<Json> ask_hook(const std::string& request, const Json& arguments);
 bool has_hook();
 

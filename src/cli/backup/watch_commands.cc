@@ -158,39 +158,51 @@ Result<std::optional<uint64_t>> digest_of_source(const SourceFile& file, int ope
   return digest_of(stream);
 }
 
-// The next round then sends all of it, and `status` names it until then.
-Status condemn(const Scene& scene, int opened, Destination& destination, const DiskRecord& record,
-               const std::string& problem) {
-  TRY(destination.judge(record.disk, record.backups.back().identity, true));
-  if (const OriginFacts& origin = record.origin;
-      origin.identity != 0 &&
-      failed_with(destination.digest(origin.disk(), origin.identity), Code::damaged))
-    TRY(destination.judge(origin.disk(), origin.identity, true));
-  for (const Job& job : scene.jobs) {
-    if (job.destination == destination.id()) TRY(Progress{.problem = problem}.write(opened, job));
+// The next round then sends all of it. Earlier backups and the origin may share the damage.
+Status condemn(Destination& destination, const DiskRecord& record, const std::string& problem) {
+  TRY(destination.judge(record.disk, record.newest(), true));
+  std::vector<std::pair<std::string, uint64_t>> suspects;
+  if (record.origin.identity != 0)
+    suspects.emplace_back(record.origin.disk(), record.origin.identity);
+  for (const Backup& backup : record.backups) {
+    if (backup.is_sound() && backup.identity != record.newest())
+      suspects.emplace_back(record.disk, backup.identity);
+  }
+  for (const auto& [disk, identity] : suspects) {
+    if (failed_with(destination.digest(disk, identity), Code::damaged))
+      TRY(destination.judge(disk, identity, true));
   }
   return fail(Code::damaged, "{}", problem);
 }
 
-Result<Verdict> verify_file(const Scene& scene, const SourceFile& file, Destination& destination) {
-  ASSIGN(const FileDescriptor opened, file.open());
+Result<Verdict> compare(const SourceFile& file, const FileDescriptor& opened,
+                        Destination& destination) {
   ASSIGN(const std::string disk, disk_identity(*file.volume, file.place, opened.number()));
   ASSIGN(const DiskRecord record, destination.describe(disk));
-  if (record.backups.empty()) return fail(Code::not_found, "it has no backup there");
+  if (record.backups.empty()) return fail(Code::damaged, "it has no backup there");
   const Backup& newest = record.backups.back();
   ASSIGN(const auto expected, digest_of_source(file, opened.number(), newest));
   const Result<uint64_t> found = newest.is_missing
                                      ? fail(Code::damaged, "part of its newest backup is missing")
                                      : destination.digest(disk, newest.identity);
-  if (failed_with(found, Code::damaged))
-    TRY(condemn(scene, opened.number(), destination, record, found.error().message));
+  if (failed_with(found, Code::damaged)) TRY(condemn(destination, record, found.error().message));
   TRY(found);
   if (!expected && newest.is_damaged) return fail(Code::damaged, "it has failed before");
   if (!expected) return Verdict::readable;
-  if (*found != *expected)
-    TRY(condemn(scene, opened.number(), destination, record, "its backup differs from its source"));
+  if (*found != *expected) TRY(condemn(destination, record, "its backup differs from its source"));
   if (newest.is_damaged) TRY(destination.judge(disk, newest.identity, false));
   return Verdict::equal;
+}
+
+// `status` names one that has no good backup from now on.
+Result<Verdict> verify_file(const Scene& scene, const SourceFile& file, Destination& destination) {
+  ASSIGN(const FileDescriptor opened, file.open());
+  Result<Verdict> verdict = compare(file, opened, destination);
+  for (const Job& job : scene.jobs) {
+    if (failed_with(verdict, Code::damaged) && job.destination == destination.id())
+      TRY(Progress{.problem = verdict.error().message}.write(opened.number(), job));
+  }
+  return verdict;
 }
 
 Result<int> verify(const Options& options) {
