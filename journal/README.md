@@ -62,6 +62,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Searching a full volume](full-volume.md)
 - [Clones: making one, and reading through its origin](clones.md)
 - [Reading snapshots, and backups](backups.md)
+- [Backing up a fleet](backing-up-a-fleet.md)
+- [Moving images to another volume](moving-images.md)
 - [A clone is sent as its changes](streams-of-clones.md)
 - [Commands for snapshots: from any host, and safe to repeat](snapshot-commands.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)

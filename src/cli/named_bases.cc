@@ -15,7 +15,8 @@
 namespace atsfs::cli {
 namespace {
 
-// Empty unless it is a qcow2 overlay.
+}  // namespace
+
 Result<std::string> read_name_of_base(const std::filesystem::path& image) {
   constexpr uint64_t place_field = 8, length_field = 16, longest_name = 1023;
   const FileDescriptor file(open(image.c_str(), O_RDONLY | O_CLOEXEC));
@@ -31,8 +32,6 @@ Result<std::string> read_name_of_base(const std::filesystem::path& image) {
     return fail_with_errno(Code::io, "cannot read {}", image.string());
   return name;
 }
-
-}  // namespace
 
 // A guest can write any header into its raw disk, so nothing is opened beyond this volume, and a
 // file whose name says that it is raw is not read. A name that leads nowhere has the inode 0.

@@ -10,10 +10,11 @@ import subprocess
 import pytest
 import test_libvirt
 from backups import atsfs, names, take
+from guest import build_initramfs
 from libvirt_host import LibvirtHost
-from libvirt_site import AS_SHARED
-from machines import LOAD, PROGRESS
-from mounted import MiB, run
+from libvirt_site import AS_SHARED, has_file
+from machines import LOAD, MODULES, PROGRESS
+from mounted import run
 from processes import wait_until
 from test_libvirt import wait_for_progress, wait_until_marked
 
@@ -53,6 +54,7 @@ class TwoVolumes:
         self.hosts[0].virsh("define", xml)
         self.hosts[0].virsh("start", "guest")
         wait_for_progress(self.hosts[0])
+        build_initramfs(lab.directory / "initramfs", MODULES, [], script="true")  # the load needs a blank disk
         self.tools, self.stopped = lab.directory / "tools", lab.directory / "stopped"
         self.tools.mkdir()
         (self.tools / "virsh").write_text(VIRSH.format(stopped=self.stopped))
@@ -89,7 +91,7 @@ class TwoVolumes:
         for options in ([], ["--inactive"]):
             xml = host.virsh("dumpxml", "guest", *options)
             assert f"{self.new}/disk'" in xml and f"{self.old}/disk" not in xml
-        wait_for_progress(host)
+        assert host.virsh("domstate", "guest") == "running"
         assert not [name for name in os.listdir(self.source.parent) if "disk" in name or name.startswith(".atsfs")]
 
 
@@ -108,6 +110,7 @@ def test_a_running_vm_is_moved_and_then_backed_up_migrated_and_recovered(make_si
     assert "run this on h0" in site.atsfs(second, "move", site.old / "disk", site.new, check=False).stderr
     site.atsfs(first, "move", site.old, site.new)
     site.check_is_moved(first)
+    wait_for_progress(first)
     assert run("cksum", f"{site.target}@monday").stdout.split()[0] == digest and len(names(site.target)) == 2
     assert json.loads(atsfs("info", site.target, "--json").stdout)["origin"]
 
@@ -120,12 +123,14 @@ def test_a_running_vm_is_moved_and_then_backed_up_migrated_and_recovered(make_si
     first.virsh(*site.site.migration(first, second, "--live", "--persistent", "--undefinesource"))
     wait_for_progress(second)
     wait_until(site.labs[1].hosts[0].mount.joinpath(".domains/h1/guest.xml").exists, "its XML to be kept")
-    second.process.kill()
     for lab in site.labs:
         lab.hosts[1].kill()
+    second.process.kill()
+    for lab in site.labs:
         lab.atsfs("evict", lab.hosts[0].mount, "h1")
     site.atsfs(first, "vm", "recover", site.new, "h1")
-    wait_for_progress(first)
+    assert first.virsh("domstate", "guest") == "running"
+    site.check_has_all_writes(second, first, site.new / "disk")
 
 
 def test_a_move_that_is_killed_leaves_its_guest_running(make_site):
@@ -137,6 +142,7 @@ def test_a_move_that_is_killed_leaves_its_guest_running(make_site):
         wait_for_progress(host)
     site.atsfs(host, "move", site.old, site.new, "--vm", "guest")
     site.check_is_moved(host)
+    wait_for_progress(host)
     assert not names(site.target)
     host.virsh("destroy", "guest")
     site.check_has_all_writes(host, host, site.new / "disk")
@@ -150,19 +156,17 @@ def test_a_host_that_dies_in_a_move_loses_no_write(make_site, stop):
         def is_kept():
             kept = [lab.hosts[1].mount / ".domains/h0/guest.xml" for lab in site.labs]
             image = dead.virsh("domblklist", "guest").split()[-1]
-            return any(path.exists() and f"file='{image}'" in path.read_text() for path in kept)
+            return any(path.exists() and has_file(path.read_text(), image) for path in kept)
         wait_until(is_kept, "the XML to be kept")
-        image = dead.virsh("domblklist", "guest").split()[-1]
         for lab in site.labs:
             lab.hosts[0].kill()
         dead.process.kill()
     for lab in site.labs:
         lab.atsfs("evict", lab.hosts[1].mount, "h0")
-    site.check_has_all_writes(dead, heir, image)
     site.atsfs(heir, "vm", "recover", site.new if stop == "after pivot" else site.old, "h0")
-    wait_for_progress(heir)
     site.atsfs(heir, "move", site.old, site.new, "--vm", "guest")
     site.check_is_moved(heir)
+    site.check_has_all_writes(dead, heir, site.new / "disk")
 
 
 def test_a_guest_on_a_socket_is_refused_until_it_is_off(make_site):
@@ -174,5 +178,4 @@ def test_a_guest_on_a_socket_is_refused_until_it_is_off(make_site):
     site.atsfs(host, "move", site.old / "disk", site.new)
     host.virsh("start", "guest")
     assert f"{site.new}/disk" in host.virsh("dumpxml", "guest") and not site.source.exists()
-    wait_for_progress(host)
-    assert site.target.stat().st_size == 512 * MiB
+    site.check_has_all_writes(host, host, site.new / "disk")

@@ -43,7 +43,7 @@ def lasting_xml(uuid: str) -> str:
 
 
 def written_by(domain: Element) -> set[str]:
-    return set(map(os.path.realpath, images_of(domain)))
+    return {os.path.realpath(image) for image in images_of(domain)}
 
 
 def disk_with(domain: Element | None, image: str) -> Element | None:

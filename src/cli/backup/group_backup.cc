@@ -1,6 +1,5 @@
 #include "cli/backup/group_backup.h"
 
-#include <fcntl.h>
 #include <fmt/chrono.h>
 
 #include "cli/named_bases.h"
@@ -53,7 +52,7 @@ class GroupBackup {
       if (sent) arrived[member.disk.identity] = member.backup.identity;
     }
     if (!arrived.empty()) {
-      const auto problems = destination_.commit(arrived, order_.job.keep);
+      const auto problems = destination_.commit(arrived, order_.job.id, order_.job.keep);
       if (problems) std::ranges::copy(*problems, std::back_inserter(result_.warnings));
       if (status && !problems) status = fail(problems.error());
     }
@@ -83,8 +82,8 @@ class GroupBackup {
     ASSIGN(DiskRecord record, destination_.describe(disk.identity));
     // A new rule may be what makes room for this backup.
     if (const std::string& keep = order_.job.keep;
-        !record.backups.empty() && !keep.empty() && keep != record.keep) {
-      TRY(destination_.commit({{disk.identity, record.newest()}}, keep));
+        !record.backups.empty() && !keep.empty() && keep != record.rules[order_.job.id]) {
+      TRY(destination_.commit({{disk.identity, record.newest()}}, order_.job.id, keep));
       ASSIGN(record, destination_.describe(disk.identity));
     }
     member.backup.follows = record.newest();
@@ -110,6 +109,7 @@ class GroupBackup {
     const SourceFile& source = member.disk.source;
     Backup& backup = member.backup;
     backup.volume = source.volume->id;
+    backup.job = order_.job.id;
     backup.hour = order_.job.round.hour;
     ASSIGN(backup.file, facts_of(*source.volume, source.place, member.disk.file.number()));
     for (const OpenDisk& fellow : order_.disks) backup.together.push_back(fellow.identity);
@@ -119,17 +119,35 @@ class GroupBackup {
   }
 
   // Where a file has changed meanwhile, no time of its own stands for the snapshot's content.
-  Status describe_again(Member& member) const {
+  Status describe_again(Member& member) {
     const SourceFile& source = member.disk.source;
     ASSIGN(const FileFacts now, facts_of(*source.volume, source.place, member.disk.file.number()));
     if (now.modified != member.backup.file.modified) member.backup.file.modified = result_.time;
-    ASSIGN(const auto bases, named_bases(source.path()));
+    return describe_backing_files(member);
+  }
+
+  // Each is backed up by itself, if it is in the job's directory.
+  Status describe_backing_files(Member& member) {
+    const SourceFile& source = member.disk.source;
+    ASSIGN(std::vector<NamedBase> bases, named_bases(source.path()));
+    if (const fs::path last = bases.empty() ? source.path() : bases.back().path;
+        last.extension() != ".raw") {
+      ASSIGN(const std::string name, read_name_of_base(last));
+      if (!name.empty()) bases.push_back({last.parent_path() / name, 0, name});
+    }
     for (const NamedBase& base : bases) {
-      const FileDescriptor file(open(base.path.c_str(), O_RDONLY | O_CLOEXEC));
-      if (!file) return fail_with_errno(Code::stale, "cannot open {}", base.path.string());
-      ASSIGN(member.backup.backing_files.emplace_back(),
-             facts_of(*source.volume, source.volume->place_of(base.path), file.number()));
-      member.backup.backing_files.back().path = base.name;
+      struct stat status{};
+      if (stat(base.path.c_str(), &status) == 0) {
+        member.backup.backing_files.push_back({.path = base.name,
+                                               .size = uint64_t(status.st_size),
+                                               .modified = time_of_change(status)});
+      }
+      const bool is_backed_up = base.inode != 0 && !SnapshotId::is_inode_number(base.inode) &&
+                                source.volume->id == order_.volume.id &&
+                                is_within(source.volume->place_of(base.path), order_.job.place);
+      if (!is_backed_up)
+        result_.warnings.push_back(
+            fmt::format("its backing file {} is not in this job's backups", base.path.string()));
     }
     return ok();
   }

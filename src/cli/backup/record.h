@@ -4,6 +4,7 @@
 // leaves the record before its data is removed.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -53,7 +54,7 @@ struct Backup {
   int64_t time = 0;
   int64_t hour = 0;         // when its round began, since 1970 by the local calendar
   std::string consistency;  // "frozen", "idle" or "crash"
-  std::string volume;
+  std::string volume, job;
   FileFacts file;
   uint64_t follows = 0;  // the newest that the destination had before this one was taken
   std::vector<FileFacts> backing_files;  // each one's path is as the header above it has it
@@ -66,13 +67,14 @@ struct Backup {
   bool is_sound() const { return !is_damaged && !is_missing; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backup, identity, name, time, hour, consistency,
-                                                volume, file, follows, backing_files, vm, together,
-                                                is_whole, is_damaged, is_missing)
+                                                volume, job, file, follows, backing_files, vm,
+                                                together, is_whole, is_damaged, is_missing)
 
 struct DiskRecord {
   std::string disk;             // letters, digits and `-`
   std::vector<Backup> backups;  // as they arrived
-  std::string keep;             // the last rule that it was given; an empty one keeps all
+  std::map<std::string, std::string>
+      rules;  // by job. Each counts while a backup of its job is left
   OriginFacts origin;
 
   const Backup* find(uint64_t identity) const {
@@ -82,6 +84,6 @@ struct DiskRecord {
   uint64_t newest() const { return backups.empty() ? 0 : backups.back().identity; }
   bool is_of_an_origin() const { return disk.starts_with("origin-"); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, disk, backups, keep, origin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, disk, backups, rules, origin)
 
 }  // namespace atsfs::cli::backup

@@ -134,7 +134,8 @@ Result<int> restore(const Options& options) {
     if (is_sound) all.push_back({match, target_of(match, matches, options)});
     if (!is_sound) lost.push_back(match);
   }
-  const RestoreRules rules{options.force, !options.as, options.ignore_backing_files};
+  const RestoreRules rules{options.force, !options.as, options.ignore_backing_files,
+                           matches.kind == Matches::Kind::directory};
   TRY(check_restorations(all, rules));
   Meter meter(options.progress);
   const std::vector<Status> outcomes = restore_all(all, rules, destinations, meter);
@@ -147,7 +148,7 @@ Result<int> restore(const Options& options) {
   };
   for (const Match& match : lost) note_failure(match.path, check_is_sound(match).error());
   for (size_t index = 0; index < all.size(); ++index) {
-    const auto& [match, target, is_done] = all[index];
+    const auto& [match, target, is_done, readiness] = all[index];
     if (!outcomes[index]) {
       note_failure(target, outcomes[index].error());
       continue;

@@ -25,7 +25,7 @@ std::string mark_of(const Match& match) {
 bool is_as_in(const fs::path& path, const FileFacts& facts) {
   struct stat status{};
   return stat(path.c_str(), &status) == 0 && uint64_t(status.st_size) == facts.size &&
-         status.st_mtim.tv_sec * (1s / 1ns) + status.st_mtim.tv_nsec == facts.modified;
+         time_of_change(status) == facts.modified;
 }
 
 Status check_is_that_disk(const Restoration& one, int file, const std::string& mark) {
@@ -221,7 +221,8 @@ Status check_restorations(std::vector<Restoration>& all, RestoreRules rules) {
       return fail(Code::exists, "two of its files would be {}; restore them apart",
                   one.target.string());
     TRY(check_target(one, rules));
-    if (!rules.ignores_backing_files) TRY(check_backing_files(one, all));
+    if (!rules.ignores_backing_files) one.readiness = check_backing_files(one, all);
+    if (!rules.may_skip_overlays) TRY(one.readiness);
   }
   return ok();
 }
@@ -235,7 +236,9 @@ std::vector<Status> restore_all(const std::vector<Restoration>& all, RestoreRule
       const Restoration& one = all[index];
       if (is_a_template(one.match) != are_templates) return;
       Restorer restorer(one, destinations[worker], meter);
-      if (rules.may_overwrite && is_taken(one.target)) {
+      if (!one.readiness) {
+        outcomes[index] = one.readiness;
+      } else if (rules.may_overwrite && is_taken(one.target)) {
         outcomes[index] = restorer.overwrite();
       } else if (!one.is_done) {
         outcomes[index] = restorer.create(templates_for(one, all));

@@ -11,12 +11,14 @@ struct Restoration {
   Match match;
   fs::path target;
   bool is_done = false;  // by an earlier command that was cut off
+  Status readiness{};    // a failure keeps only this one from being restored
 };
 
 struct RestoreRules {
   bool may_overwrite = false;
   bool has_own_names = true;  // the targets are where the files were
   bool ignores_backing_files = false;
+  bool may_skip_overlays = false;  // whose backing files have changed
 };
 
 // Changes nothing. It fails unless all of them may be made.

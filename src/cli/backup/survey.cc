@@ -219,7 +219,7 @@ Result<FileFacts> facts_of(const SourceVolume& volume, const std::string& place,
   FileFacts facts{.path = volume.path_of(place),
                   .place = place,
                   .size = uint64_t(status.st_size),
-                  .modified = status.st_mtim.tv_sec * (1s / 1ns) + status.st_mtim.tv_nsec,
+                  .modified = time_of_change(status),
                   .owner = owner_in(status)};
   for (const char* name = names.data(); name < names.data() + listed; name += strlen(name) + 1) {
     if (!is_worth_keeping(name)) continue;

@@ -1,6 +1,8 @@
 // The files of a mounted volume as backups see them, from one read of its file table.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <map>
 
 #include "cli/backup/record.h"
@@ -74,6 +76,10 @@ struct Survey {
 };
 
 bool is_within(std::string_view place, std::string_view directory);
+
+inline int64_t time_of_change(const struct stat& status) {
+  return status.st_mtim.tv_sec * (1s / 1ns) + status.st_mtim.tv_nsec;
+}
 
 // Nothing if it has none.
 Result<std::optional<std::string>> read_xattr(int file, const std::string& name);
