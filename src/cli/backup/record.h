@@ -4,6 +4,7 @@
 // leaves the record before its data is removed.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -40,11 +41,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VmFacts, uuid, name, xml, left_o
 // The snapshot of which a disk was a clone.
 struct OriginFacts {
   uint64_t identity = 0;
-  std::string place;  // of its image, within the volume
+  std::string place;        // of its image, within the volume
+  bool is_its_own = false;  // the disk is that image
 
   std::string disk() const { return "origin-" + in_hex(identity); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OriginFacts, identity, place)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OriginFacts, identity, place, is_its_own)
 
 struct Backup {
   uint64_t identity = 0;  // of the snapshot
@@ -52,9 +54,10 @@ struct Backup {
   int64_t time = 0;
   int64_t hour = 0;         // when its round began, since 1970 by the local calendar
   std::string consistency;  // "frozen", "idle" or "crash"
-  std::string volume;
+  std::string volume, job;
   FileFacts file;
-  std::vector<FileFacts> backing_files;
+  uint64_t follows = 0;  // the newest that the destination had before this one was taken
+  std::vector<FileFacts> backing_files;  // each one's path is as the header above it has it
   VmFacts vm;
   std::vector<std::string> together;  // all those disks
   bool is_whole = false;              // they have all arrived
@@ -64,21 +67,23 @@ struct Backup {
   bool is_sound() const { return !is_damaged && !is_missing; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backup, identity, name, time, hour, consistency,
-                                                volume, file, backing_files, vm, together, is_whole,
-                                                is_damaged, is_missing)
+                                                volume, job, file, follows, backing_files, vm,
+                                                together, is_whole, is_damaged, is_missing)
 
 struct DiskRecord {
   std::string disk;             // letters, digits and `-`
   std::vector<Backup> backups;  // as they arrived
-  std::string keep;             // the last rule that it was given; an empty one keeps all
+  std::map<std::string, std::string>
+      rules;  // by job. Each counts while a backup of its job is left
   OriginFacts origin;
 
   const Backup* find(uint64_t identity) const {
     const auto found = std::ranges::find(backups, identity, &Backup::identity);
     return found == backups.end() ? nullptr : &*found;
   }
+  uint64_t newest() const { return backups.empty() ? 0 : backups.back().identity; }
   bool is_of_an_origin() const { return disk.starts_with("origin-"); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, disk, backups, keep, origin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, disk, backups, rules, origin)
 
 }  // namespace atsfs::cli::backup
