@@ -15,8 +15,8 @@ pytestmark = pytest.mark.timeout(300)
 
 
 @pytest.fixture
-def lab(make_lab):
-    options = {"portals": 2, "link_rate": "60M"}
+def lab(make_lab, request):
+    options = getattr(request, "param", {"portals": 2})
     lab = make_lab(hosts=2, san_options=options, mount_options=["--metrics", "127.0.0.1:0"], **QUICK_BEATS)
     (lab.hosts[0].mount / "web").write_bytes(b"".join(map(content, range(PIECES))))
     return lab
@@ -78,6 +78,7 @@ def test_a_slow_path_and_its_errors_are_named(lab):
     assert re.search(rf'^atsfs_path_command_duration_seconds_count\{{.*{portal}.* [1-9]', metrics_of(here), re.M)
 
 
+@pytest.mark.parametrize("lab", [{"link_rate": "60M"}], indirect=True, ids=["slow_link"])
 def test_a_flood_is_told_of_its_share_and_its_victim_of_the_flood(lab):
     here, there = lab.hosts
     with Mounted(lab, here.mount / "web") as disk, quiet_guest(lab, there), flooding(disk):

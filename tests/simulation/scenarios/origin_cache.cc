@@ -47,6 +47,7 @@ SCENARIO(clones_that_boot_together_read_their_origin_once) {
   };
   for (int round = 0; round < 2; ++round) {
     std::vector<const std::optional<Status>*> reads;
+    reads.reserve(storm.clones.size());
     for (CheckedFile* file : storm.clones)
       reads.push_back(&storm.begin(file->read(boot_offset, boot_bytes)));
     for (const std::optional<Status>* read : reads) {
