@@ -77,6 +77,11 @@ These are quiet guests' p99 in ms from the third second, in each of the runs.
 - One busy guest made 9,986 requests a second, against 9,932 to 9,985. A quiet host sent 1.011 commands for each request, against 1.14.
 - 240 hosts with `--wait-for-lun` were all up in 11 s, and none was fenced, in one run. Before, the daemon gave up at its first unanswered login, and that option covered only the look at the LUN before it.
 
+## On separate machines
+
+On one machine all hosts have the same delay to the array, and lose no packet. So one question needs more machines:
+**do the shares stay stable when hosts have links of their own, with unequal delay and with loss, and when a flooding host dies?** Twelve hosts and an array answer it.
+
 ## Limits and their changes
 
 Every active image was read each two seconds, for a new limit. A host now counts its changes of limits, quotas, weights and directories in its slot. Peers read again when any count or incarnation moves, which covers a host that died before it could tell. They also read every two minutes.

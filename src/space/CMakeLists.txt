@@ -1,1 +1,1 @@
-atsfs_library(atsfs_space LINK atsfs_redo)
+atsfs_library(atsfs_space LINK atsfs_redo atsfs_share)

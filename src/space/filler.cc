@@ -9,7 +9,8 @@ namespace {
 
 // A lap reads the whole region table, so it waits until this share of the reserve may have gone.
 constexpr uint64_t share_between_laps = 32;
-constexpr Duration rest_between_steps = 10ms;
+// A batch moves no data, and is taken to be as much work for the array as this.
+constexpr uint64_t bytes_of_a_batch = MiB;
 constexpr int beats_after_a_failure = 30;
 
 // The dirty regions that would bring a stripe up to its share, and the blocks that it has now.
@@ -45,11 +46,12 @@ Shortfall find_shortfall(std::vector<Candidate> regions, uint64_t share_blocks, 
 }  // namespace
 
 Filler::Filler(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-               std::optional<uint64_t> asked_bytes)
+               ChorePace& chores, std::optional<uint64_t> asked_bytes)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
       regions_(regions),
+      chores_(chores),
       asked_bytes_(asked_bytes),
       news_(session.runtime()) {}
 
@@ -101,7 +103,7 @@ void Filler::note_heartbeat() {
     taken += std::max<int64_t>(change, 0);
     moved += std::abs(change);
   }
-  calm_.note_heartbeat(heartbeat_.age(), moved);
+  may_be_in_a_burst_ = RightOfWay::is_a_burst(moved);
   moved_since_lap_began_ += moved;
   estimate_ -= std::min(estimate_, taken);
   news_.notify_all();
@@ -140,9 +142,10 @@ Task<> Filler::go_round(Reserve reserve) {
 // Returns how much of the reserve the stripe then has.
 Task<Result<uint64_t>> Filler::top_up(Stripe stripe) {
   Runtime& runtime = session_.runtime();
+  CO_ASSIGN(ChorePace::Step step, co_await chores_.begin_step(stripe.regions * sector_bytes));
   CO_ASSIGN(Findings findings, co_await read_regions(session_, registry_, regions_, stripe.first,
                                                      stripe.regions, Lane::background));
-  rest_until_ = runtime.now() + rest_between_steps;
+  step.reset();
   Shortfall shortfall =
       find_shortfall(std::move(findings.candidates), stripe.share_blocks, runtime);
   for (const Candidate& candidate : shortfall.dirty) {
@@ -155,7 +158,6 @@ Task<Result<uint64_t>> Filler::top_up(Stripe stripe) {
     CO_TRY(added);
     shortfall.zeroed_blocks += *added;
     estimate_ += *added;
-    rest_until_ = std::max(rest_until_, runtime.now() + rest_between_steps);
   }
   co_return shortfall.zeroed_blocks;
 }
@@ -183,14 +185,15 @@ Task<Status> Filler::zero_all(HeldRegion& region) {
       reached("filler_dropped_its_region");
       break;
     }
-    const uint32_t blocks = std::min(calm_.batch_blocks(), region.idle_dirty_blocks());
+    CO_ASSIGN(const ChorePace::Step step, co_await chores_.begin_step(bytes_of_a_batch));
+    const uint32_t blocks = std::min(way_.batch_blocks(), region.idle_dirty_blocks());
     if (blocks == 0) break;
     const Instant began = runtime.now();
     CO_TRY(co_await region.zero(blocks));
     const Duration took = runtime.now() - began;
     blocks_zeroed_ += blocks;
     pace_.note(blocks, took);
-    rest_until_ = runtime.now() + calm_.note_zeroed(blocks, took);
+    rest_until_ = runtime.now() + way_.note_zeroed(blocks, took);
   }
   co_return ok();
 }
@@ -199,7 +202,7 @@ Task<bool> Filler::wait_for_time(std::optional<RegionIndex> held) {
   while (is_in_charge() && !session_.is_fenced() && !(held && should_drop(*held))) {
     const Duration rest = rest_until_ - session_.runtime().now();
     const bool is_beat_overdue = heartbeat_.age() > 2 * session_.beat_interval();
-    if (rest <= 0s && calm_.has_time() && !is_beat_overdue) co_return true;
+    if (rest <= 0s && !may_be_in_a_burst_ && !is_beat_overdue) co_return true;
     (void)co_await session_.wait(news_, rest > 0s ? std::optional(rest) : std::nullopt);
   }
   co_return false;

@@ -1,11 +1,12 @@
 // Keeps the reserve full, on the one host that is the janitor. It goes round the stripes, and where
 // one is short it claims a region, zeroes it and releases it, all as the pool would. So it adds
-// nothing that safety rests on, and two fillers at once only waste time.
+// nothing that safety rests on, and two fillers at once only waste time. Its steps are a chore's.
 //
 // It holds one region at most, and drops that as soon as anybody could use it. It never takes the
 // last half of a stripe's free space, so a writer has no need of a filler that has stalled.
 #pragma once
 
+#include "share/chore_pace.h"
 #include "space/pace.h"
 #include "space/reserve.h"
 #include "space/search.h"
@@ -15,7 +16,7 @@ namespace atsfs {
 class Filler {
  public:
   Filler(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-         std::optional<uint64_t> asked_bytes);
+         ChorePace& chores, std::optional<uint64_t> asked_bytes);
   void start();
   void stop();
 
@@ -38,15 +39,16 @@ class Filler {
   Task<Result<uint64_t>> top_up(Stripe stripe);
   Task<Result<uint32_t>> fill(Candidate candidate);
   Task<Status> zero_all(HeldRegion& region);
-  // Until the array has had its rest and has time. False if it should give up instead.
+  // Until the array has had its rest, and no pool needs it. False if it should give up instead.
   Task<bool> wait_for_time(std::optional<RegionIndex> held = std::nullopt);
 
   HostSession& session_;
   Registry& registry_;
   Heartbeat& heartbeat_;
   Regions& regions_;
+  ChorePace& chores_;
   const std::optional<uint64_t> asked_bytes_;
-  Calm calm_;
+  RightOfWay way_;
   ZeroingPace pace_;
   Signal news_;
   Instant rest_until_;
@@ -54,6 +56,7 @@ class Filler {
   std::optional<Reserve> filled_;         // by the last lap, unless another has begun
   uint64_t moved_since_lap_began_ = 0, estimate_ = 0, blocks_zeroed_ = 0;
   bool holds_a_region_ = false, stopped_ = false;
+  bool may_be_in_a_burst_ = true;
 };
 
 }  // namespace atsfs

@@ -14,7 +14,7 @@ bool is_in_pool(const HeldRegion& region) { return region.is_owned() && region.p
 }  // namespace
 
 Pool::Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-           uint32_t resting_blocks, std::optional<uint64_t> reserve_bytes)
+           ChorePace& chores, uint32_t resting_blocks, std::optional<uint64_t> reserve_bytes)
     : session_(session),
       registry_(registry),
       heartbeat_(heartbeat),
@@ -22,7 +22,7 @@ Pool::Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regio
       depth_(resting_blocks ? resting_blocks : default_resting_blocks(session.geometry())),
       waiters_(session.runtime()),
       first_in_line_(session.runtime()),
-      filler_(session, registry, heartbeat, regions, reserve_bytes),
+      filler_(session, registry, heartbeat, regions, chores, reserve_bytes),
       zeroer_(session, regions, waiters_),
       claimer_(session, registry, heartbeat, regions, waiters_, filler_, zeroer_.pace()),
       dirty_stock_(session, registry, heartbeat, regions, depth_.blocks()) {}

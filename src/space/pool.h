@@ -19,7 +19,7 @@ class Pool {
  public:
   // `resting_blocks` is how many to keep ready at rest; 0 chooses from the size of the volume.
   Pool(HostSession& session, Registry& registry, Heartbeat& heartbeat, Regions& regions,
-       uint32_t resting_blocks, std::optional<uint64_t> reserve_bytes);
+       ChorePace& chores, uint32_t resting_blocks, std::optional<uint64_t> reserve_bytes);
   void start();
   // Stops claiming, and fails every write that would have to wait for a block.
   void stop();

@@ -13,7 +13,6 @@ constexpr uint32_t min_stripe_regions = 512;
 
 // Growth beyond this is a burst, which the reserve is there to serve and not to compete with.
 constexpr uint64_t burst_blocks = 256;
-constexpr Duration latency_noise = 1ms;
 // A host whose pool is dry may wait behind one batch.
 constexpr Duration batch_time = 32ms;
 constexpr Duration max_rest = 5s;
@@ -46,17 +45,12 @@ Stripe Reserve::stripe(uint32_t step) const {
   return {{first}, end - first, (share_below(end) - share_below(first)) * region_blocks_};
 }
 
-// The usual latency creeps up, so that a load that never ends does not keep the reserve empty.
-void Calm::note_heartbeat(Duration latency, uint64_t moved_blocks) {
-  const Duration usual = usual_latency_.value_or(latency);
-  usual_latency_ = std::min(latency, usual + usual / 128 + 1us);
-  const bool is_slow = latency > 2 * usual + latency_noise && guard("filler_heeds_the_heartbeat");
-  const bool is_burst = moved_blocks > burst_blocks && guard("filler_waits_out_a_burst");
-  has_time_ = !is_slow && !is_burst;
+bool RightOfWay::is_a_burst(uint64_t moved_blocks) {
+  return moved_blocks > burst_blocks && guard("filler_waits_out_a_burst");
 }
 
 // A batch that is far slower than the last one promised has waited behind somebody's.
-Duration Calm::note_zeroed(uint32_t blocks, Duration took) {
+Duration RightOfWay::note_zeroed(uint32_t blocks, Duration took) {
   const uint64_t fitting = blocks * batch_time / std::max<Duration>(took, 1us);
   batch_ = uint32_t(std::clamp<uint64_t>(fitting, 1, std::min(2 * batch_, max_region_blocks)));
   return std::min(took > 2 * batch_time ? 16 * took : took, max_rest);

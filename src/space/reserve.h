@@ -38,20 +38,18 @@ class Reserve {
   uint32_t regions_, region_blocks_, target_regions_, stripe_regions_;
 };
 
-// Whether the array has time to spare, judged once a heartbeat.
-class Calm {
+// An array zeroes apart from its other work, where the scheduler's reads see no queue. This leaves
+// that to the hosts' pools, for which writes wait.
+class RightOfWay {
  public:
-  // `moved_blocks` were claimed or freed by all hosts since the last one.
-  void note_heartbeat(Duration latency, uint64_t moved_blocks);
-  bool has_time() const { return has_time_; }
+  // `moved_blocks` were claimed or freed by all hosts since the last heartbeat.
+  static bool is_a_burst(uint64_t moved_blocks);
 
   uint32_t batch_blocks() const { return batch_; }
-  // Returns how long the array should now be left alone.
+  // Returns how long the array should now be left to the pools.
   Duration note_zeroed(uint32_t blocks, Duration took);
 
  private:
-  std::optional<Duration> usual_latency_;
-  bool has_time_ = false;
   uint32_t batch_ = 8;
 };
 

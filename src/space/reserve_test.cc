@@ -52,24 +52,15 @@ TEST(Reserve, StripesCoverTheTableOnceAndShareAllOfIt) {
   }
 }
 
-TEST(Calm, ALoadThatNeverEndsBecomesUsual) {
-  Calm calm;
-  calm.note_heartbeat(400us, 0);
-  int beats = 0;
-  for (; beats == 0 || !calm.has_time(); ++beats) calm.note_heartbeat(5ms, 0);
-  EXPECT_GT(beats, 60);
-  EXPECT_LT(beats, 600);
-}
-
-TEST(Calm, LeavesTheArrayHalfOfItsTimeAndMoreIfOthersQueue) {
-  Calm calm;
+TEST(RightOfWay, LeavesTheArrayHalfOfItsTimeAndMoreIfOthersQueue) {
+  RightOfWay way;
   for (int batch = 0; batch < 8; ++batch) {
-    const Duration took = calm.batch_blocks() * 1ms;
-    EXPECT_EQ(calm.note_zeroed(calm.batch_blocks(), took), took);
+    const Duration took = way.batch_blocks() * 1ms;
+    EXPECT_EQ(way.note_zeroed(way.batch_blocks(), took), took);
   }
-  EXPECT_EQ(calm.batch_blocks(), 32U);
-  EXPECT_GT(calm.note_zeroed(32, 128ms), 1s);
-  EXPECT_EQ(calm.batch_blocks(), 8U);
+  EXPECT_EQ(way.batch_blocks(), 32U);
+  EXPECT_GT(way.note_zeroed(32, 128ms), 1s);
+  EXPECT_EQ(way.batch_blocks(), 8U);
 }
 
 }  // namespace

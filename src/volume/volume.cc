@@ -51,7 +51,8 @@ struct Volume::Parts {
             session, options.memory, std::bind_front(replay_journal, std::ref(session)),
             {options.inherited_files.empty(),
              [this](Incarnation from, Incarnation to) { return adoption.pass_claims(from, to); }}),
-        pool(session, registry, heartbeat, regions, options.pool_blocks, options.reserve_bytes),
+        pool(session, registry, heartbeat, regions, scheduler.chores(), options.pool_blocks,
+             options.reserve_bytes),
         context{{session, registry, heartbeat}, journal, pool, map_cache(options, device)},
         adoption(context, images, locks, directories, options.inherited_files) {
     context.growth_gate = options.growth_gate;

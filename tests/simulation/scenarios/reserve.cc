@@ -217,19 +217,23 @@ SCENARIO(the_filler_gives_its_region_to_a_hungry_host) {
   stage.finish({});
 }
 
-SCENARIO(the_filler_waits_while_the_array_is_slow) {
-  Stage stage(with_reserve(seed, 1, 512, 128));
+SCENARIO(the_filler_gives_way_while_the_array_is_slow) {
+  Stage stage(with_reserve(seed, 1, 2048, 512));
   mount_in_order(stage);
   wait_until_filling(stage);
-  auto is_heartbeat = [&](Life&, const san::CommandView& command) {
-    return command.operation == Operation::compare_and_write &&
-           !is_past_the_slots(command, stage.cluster.geometry());
+  auto zeroed_in = [&](Duration time) {
+    const uint64_t before = counters(stage, 0).blocks_zeroed_ahead;
+    stage.cluster.run_for(time);
+    return counters(stage, 0).blocks_zeroed_ahead - before;
   };
-  delay_each(stage, is_heartbeat, 20ms);
-  stage.cluster.run_for(1s);
-  const uint64_t before = counters(stage, 0).blocks_zeroed_ahead;
-  stage.cluster.run_for(3s);
-  require(counters(stage, 0).blocks_zeroed_ahead == before, "progress", "it pressed a slow array");
+  zeroed_in(2s);
+  const uint64_t calm = zeroed_in(3s);
+  delay_each(
+      stage, [](Life&, const auto& command) { return command.operation == Operation::read; }, 20ms);
+  zeroed_in(3s);
+  const uint64_t slow = zeroed_in(3s);
+  require(slow > 0 && slow <= calm / 2, "progress", "it pressed a slow array: {} blocks, after {}",
+          slow, calm);
   stage.tripwire.disarm();
   wait_until_filled(stage, 0);
   stage.finish({});
