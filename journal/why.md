@@ -18,12 +18,22 @@ The local host is asked in the same way, so there is one route. The answer is of
 
 ## How the time is divided
 
-- **The array.** Every command passes its path's `Window`, on the core or a worker, so that counts them: a clock reading and a lock that is seldom shared.
-  No command says whose it is. So an image's part is what the host's commands of its size took, and at most its own time.
-  At first that was one round trip. A reader with no lease takes two, so beside an array of 40 ms the answer was atsfs, with 41.8. Up to two more now count, if they fit and the host has sent the commands.
+- **The array** is the time of the image's own data commands. On the core they are timed. A request that a worker serves alone counts whole, so the flat path reads no further clock for it.
+  The journal's commands and a lease's are nobody's, so up to two round trips more count, if they fit and the host has sent the commands.
 - **Our own work** is the rest of the time in the daemon: waits for a turn, for space or for the journal.
 - **The limit and the share.** On the mount each wait is timed. An export leaves requests in its guest's ring or in the kernel, where we cannot see how many wait.
   There we give the wait at the head of the queue and say so, and take it for the cause if it lasts half of the time. By its size alone, a held flood's wait of 2 ms would have lost to the array's 2.4.
+
+### What gave wrong answers
+
+| First attempt | What went wrong |
+|---|---|
+| One round trip for each request | A reader with no lease takes two. Beside an array of 40 ms the cause was atsfs, with 41.8. |
+| The array's part is the mean of the host's commands | When only writes were slow, or only one image's sectors, atsfs was blamed for 38.6 ms of 40. |
+| A path is slow if its mean is | The path that happened to carry the slow writes was blamed. Now its quickest command must be slow. |
+| Only requests that ended count | A hung read looked like an idle image, and failing reads like quick ones. Both are now causes. A read that hangs on a worker still shows only as none that ended. |
+
+Every command passes its path's `Window`, on the core or a worker, so that counts them for each path: a clock reading, and a lock that is seldom shared.
 
 ## When the array counts as slow
 

@@ -14,8 +14,13 @@ static_assert(PathCounts::upper_bound(first_very_slow_bucket - 1) == 25600us);
 uint32_t saturated(uint64_t count) { return uint32_t(std::min<uint64_t>(count, UINT32_MAX)); }
 uint32_t microseconds(Duration time) { return saturated(std::max(time, 0ns) / 1us); }
 
-uint64_t errors_of(const PathState& path) {
-  return path.counts.busy + path.counts.failed + path.counts.lost;
+uint64_t errors_of(const PathState& path) { return path.counts.busy + path.counts.lost; }
+
+// A slow path delays every command. Slow writes or a slow image delay only some.
+std::optional<size_t> quickest_bucket(const PathCounts& counts) {
+  const auto found = std::ranges::find_if(counts.small_by_time, std::identity());
+  if (found == counts.small_by_time.end()) return std::nullopt;
+  return found - counts.small_by_time.begin();
 }
 
 }  // namespace
@@ -29,10 +34,13 @@ auto Diagnoser::Counted::since(const Counted& earlier) const -> Counted {
            served.time - earlier.served.time},
           std::max(delayed - earlier.delayed, 0ns),
           std::max(at_limit - earlier.at_limit, 0ns),
-          std::max(held - earlier.held, 0ns)};
+          std::max(held - earlier.held, 0ns),
+          std::max(in_commands - earlier.in_commands, 0ns),
+          failures - std::min(failures, earlier.failures)};
 }
 
-void Diagnoser::sample(Instant now, std::vector<PathState> paths) {
+void Diagnoser::sample(Instant now, std::vector<PathState> paths,
+                       const std::map<FileIndex, Duration>& command_times) {
   span_ = std::max<Duration>(now - std::exchange(sampled_, now), 1ms);
   std::map<FileId, Counted> before = std::exchange(totals_, {});
   latest_.clear();
@@ -40,9 +48,17 @@ void Diagnoser::sample(Instant now, std::vector<PathState> paths) {
   for (const auto& [file, listed] : activity_.meters()) {
     const std::shared_ptr<Activity::Meter> meter = listed.lock();
     Limiter& limiter = meter->limiter;
-    totals_[file] = {reads_and_writes(meter->tallies()), limiter.time_delayed,
-                     limiter.time_in_debt(now), limiter.brake.time_in_line()};
-    const Counted latest = totals_[file].since(before[file]);
+    const ByOperation<Tally> tallies = meter->tallies();
+    // A worker hardly waits for anything but commands.
+    totals_[file] = {
+        reads_and_writes(tallies),
+        limiter.time_delayed,
+        limiter.time_in_debt(now),
+        limiter.brake.time_in_line(),
+        meter->time_on_workers(),
+        tallies[size_t(Operation::read)].failures + tallies[size_t(Operation::write)].failures};
+    Counted latest = totals_[file].since(before[file]);
+    if (command_times.contains(file.index)) latest.in_commands += command_times.at(file.index);
     requests_ += latest.served.requests;
     if (latest.served.requests > 0 || latest.at_limit > 0s) latest_[file] = latest;
   }
@@ -66,40 +82,42 @@ void Diagnoser::sample(Instant now, std::vector<PathState> paths) {
   slow_samples_ = is_slow ? slow_samples_ + 1 : 0;
 }
 
-// No command says whose it is. So this is what the host's commands of that size took, and as many
-// further round trips as fit in the request's time and the host has had commands for.
-Duration Diagnoser::arrays_part(Duration each, uint64_t bytes) const {
+// The journal's commands and a lease's are no image's own. So this adds as many round trips as fit
+// in the request's time and the host has had commands for.
+Duration Diagnoser::arrays_part(Duration each, Duration in_commands) const {
   const Duration trip = all_paths_.small_mean();
-  const bool is_large = bytes > PathCounts::most_small_bytes && all_paths_.large_bytes > 0;
-  const double for_a_byte =
-      double(all_paths_.large_nanoseconds) / double(std::max<uint64_t>(all_paths_.large_bytes, 1));
-  const Duration first =
-      is_large ? std::max(Duration(int64_t(for_a_byte * double(bytes))), trip) : trip;
-  if (first >= each || trip == 0s) return std::min(first, each);
-  const auto sent = int64_t((all_paths_.small_commands() + requests_ / 2) / requests_) - !is_large;
-  const int64_t further = std::min((each - first + trip / 4) / trip, sent);
-  return std::min(first + std::clamp<int64_t>(further, 0, most_further_trips) * trip, each);
+  if (in_commands >= each || trip == 0s) return std::min(in_commands, each);
+  const auto sent = int64_t((all_paths_.small_commands() + requests_ / 2) / requests_);
+  const int64_t further =
+      std::min((each - in_commands + trip / 4) / trip, sent - (in_commands > 0s));
+  return std::min(in_commands + std::clamp<int64_t>(further, 0, most_further_trips) * trip, each);
 }
 
 PathNote Diagnoser::note_of_worst_path() const {
   const auto worst = std::ranges::max_element(paths_, {}, [](const PathState& path) {
-    return std::tuple(errors_of(path), !path.trouble.empty(), path.counts.small_mean());
+    return std::tuple(errors_of(path), !path.trouble.empty(), quickest_bucket(path.counts));
   });
   if (worst == paths_.end()) return {};
   const PathCounts& counts = worst->counts;
+  const size_t own = quickest_bucket(counts).value_or(0);
+  const std::optional<size_t> others = quickest_bucket(all_paths_.since(counts));
   return {.name = worst->name.substr(0, max_path_name_bytes),
           .is_avoided = !worst->trouble.empty(),
-          .microseconds = microseconds(counts.small_mean()),
-          .others_microseconds = microseconds(all_paths_.since(counts).small_mean()),
+          .microseconds = own > 0 ? microseconds(PathCounts::upper_bound(own - 1)) : 0,
+          .others_microseconds = others ? microseconds(PathCounts::upper_bound(*others)) : 0,
           .busy = saturated(counts.busy),
-          .failed = saturated(counts.failed + counts.lost)};
+          .lost = saturated(counts.lost)};
 }
 
-Diagnosis Diagnoser::diagnose(FileId file) const {
-  Diagnosis found{
-      .file = file, .milliseconds = saturated(span_ / 1ms), .worst_path = note_of_worst_path()};
+Diagnosis Diagnoser::diagnose(FileId file, Instant now) const {
+  const Duration waited = activity_.meters().at(file).lock()->oldest_wait(now);
+  Diagnosis found{.file = file,
+                  .milliseconds = saturated(span_ / 1ms),
+                  .waited_seconds = uint16_t(std::min<int64_t>(waited / 1s, UINT16_MAX)),
+                  .worst_path = note_of_worst_path()};
   if (!latest_.contains(file)) return found;
-  const auto& [served, delayed, at_limit, held] = latest_.at(file);
+  const auto& [served, delayed, at_limit, held, in_commands, failures] = latest_.at(file);
+  found.failures = saturated(failures);
   auto percent = [&](Duration time) { return uint8_t(std::min<int64_t>(100 * time / span_, 100)); };
   found.percent_at_limit = percent(at_limit);
   found.percent_held = percent(held);
@@ -117,7 +135,7 @@ Diagnosis Diagnoser::diagnose(FileId file) const {
   if (served.requests == 0) return found;
 
   const Duration each = std::max(served.time - delayed, 0ns) / requests;
-  const Duration arrays = arrays_part(each, served.bytes / served.requests);
+  const Duration arrays = arrays_part(each, in_commands / requests);
   found.array_microseconds = microseconds(arrays);
   found.own_microseconds = microseconds(each - arrays);
   return found;

@@ -15,8 +15,9 @@ class Diagnoser {
   Diagnoser(const Activity& activity, Instant now) : activity_(activity), sampled_(now) {}
 
   // The rest is of the time between the last two of these.
-  void sample(Instant now, std::vector<PathState> paths);
-  Diagnosis diagnose(FileId file) const;
+  void sample(Instant now, std::vector<PathState> paths,
+              const std::map<FileIndex, Duration>& command_times);
+  Diagnosis diagnose(FileId file, Instant now) const;
   // The mean of small commands, if most were very slow in the last two samples. Else 0.
   Duration slow_array() const { return slow_samples_ >= 2 ? all_paths_.small_mean() : 0s; }
 
@@ -24,11 +25,13 @@ class Diagnoser {
   struct Counted {
     IoTotals served;  // with `delayed`
     Duration delayed{}, at_limit{}, held{};
+    Duration in_commands{};
+    uint64_t failures = 0;
 
     Counted since(const Counted& earlier) const;
   };
 
-  Duration arrays_part(Duration each, uint64_t bytes) const;
+  Duration arrays_part(Duration each, Duration in_commands) const;
   PathNote note_of_worst_path() const;
 
   const Activity& activity_;

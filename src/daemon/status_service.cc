@@ -4,6 +4,8 @@
 #include "daemon/diagnoser.h"
 #include "daemon/page_maker.h"
 #include "daemon/questions.h"
+#include "map/context.h"
+#include "volume/snapshots.h"
 #include "volume/status_board.h"
 
 namespace atsfs {
@@ -92,7 +94,7 @@ class StatusService final : public Service {
         uint16_t(std::min<int64_t>(diagnoser.slow_array() / 1ms, UINT16_MAX));
     const std::vector<FileId> asked = questions_.review();
     if (asked.empty()) return;
-    page.diagnoses = {diagnoser.diagnose(asked[beats % asked.size()])};
+    page.diagnoses = {diagnoser.diagnose(asked[beats % asked.size()], daemon_.loop().now())};
     page.images.resize(std::min(page.images.size(), images_beside_a_diagnosis));
   }
 
@@ -107,7 +109,11 @@ class StatusService final : public Service {
       const Instant now = daemon_.loop().now();
       const bool is_due = beats % beats_between_pages == 0;
       const std::vector<PathState> paths = daemon_.rejoiner().device().paths();
-      if (is_due) maker.sample(now), diagnoser.sample(now, paths);
+      if (is_due) {
+        maker.sample(now);
+        diagnoser.sample(now, paths,
+                         std::exchange(volume->snapshots().context().command_times, {}));
+      }
       if (volume->is_fenced()) continue;
       if (std::exchange(published_by, volume->incarnation()) != volume->incarnation())
         published = {};

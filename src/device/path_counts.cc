@@ -10,8 +10,7 @@ void for_each_count(PathCounts& ours, const PathCounts& theirs, auto action) {
   for (size_t bucket = 0; bucket < ours.small_by_time.size(); ++bucket)
     action(ours.small_by_time[bucket], theirs.small_by_time[bucket]);
   for (const auto count :
-       {&PathCounts::small_nanoseconds, &PathCounts::large_bytes, &PathCounts::large_nanoseconds,
-        &PathCounts::busy, &PathCounts::failed, &PathCounts::lost})
+       {&PathCounts::small_nanoseconds, &PathCounts::busy, &PathCounts::failed, &PathCounts::lost})
     action(ours.*count, theirs.*count);
 }
 

@@ -17,7 +17,6 @@ struct PathCounts {
   // Of the small reads, writes and comparisons that were answered.
   std::array<uint64_t, bounded_buckets + 1> small_by_time{};
   uint64_t small_nanoseconds = 0;
-  uint64_t large_bytes = 0, large_nanoseconds = 0;
   // Of all commands.
   uint64_t busy = 0, failed = 0, lost = 0;
 

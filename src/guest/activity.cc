@@ -43,6 +43,7 @@ void Activity::Meter::record(Operation operation, uint64_t bytes, Duration took,
   {
     std::scoped_lock lock(mutex_);
     tallies_[index].add(bytes, took, succeeded);
+    if (thread != the_core && operation <= Operation::write) time_on_workers_ += took;
   }
   Share& share = activity_.by_thread_.at(thread.value);
   std::scoped_lock lock(share.mutex);
@@ -96,8 +97,17 @@ ByOperation<Tally> Activity::Meter::tallies() const {
   return tallies_;
 }
 
+Duration Activity::Meter::time_on_workers() const {
+  std::scoped_lock lock(mutex_);
+  return time_on_workers_;
+}
+
+Duration Activity::Meter::oldest_wait(Instant now) const {
+  return running_.empty() ? 0s : now - running_.front();
+}
+
 Duration Activity::Meter::long_wait(Instant now) const {
-  Instant oldest = running_.empty() ? now : running_.front();
+  Instant oldest = now - oldest_wait(now);
   std::scoped_lock lock(mutex_);
   for (const auto& [disk, failure] : failures_) oldest = std::min(oldest, failure.first);
   return now - oldest >= shortest_long_wait ? now - oldest : 0s;

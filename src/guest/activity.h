@@ -85,6 +85,8 @@ class Activity {
     void forget_failure(const GuestDisk& disk);
     // Of its oldest request, here or in such a QEMU. Zero unless an operator would care.
     Duration long_wait(Instant now) const;
+    Duration oldest_wait(Instant now) const;  // of those that the core is serving
+    Duration time_on_workers() const;         // of the reads and writes that they served alone
     void note_damage(Instant now) { activity_.note_damage(file_, now); }
 
     Limiter limiter;
@@ -94,6 +96,7 @@ class Activity {
     FileId file_;
     mutable std::mutex mutex_;
     ByOperation<Tally> tallies_;
+    Duration time_on_workers_{};
     std::list<Instant> running_;
     std::map<const GuestDisk*, FailedRequests> failures_;
   };

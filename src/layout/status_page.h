@@ -54,20 +54,22 @@ struct ImageStatus {
 struct PathNote {
   std::string name{};
   bool is_avoided = false;
-  uint32_t microseconds = 0, others_microseconds = 0;  // of small commands; 0 if there were none
-  uint32_t busy = 0, failed = 0;
+  // Its quickest command took longer than the first, and another path's less than the second.
+  uint32_t microseconds = 0, others_microseconds = 0;
+  uint32_t busy = 0, lost = 0;
 
   bool operator==(const PathNote&) const = default;
   static void fields(auto& codec, auto& self) {
     codec(self.name, self.is_avoided, self.microseconds, self.others_microseconds, self.busy,
-          self.failed);
+          self.lost);
   }
 };
 
 // Where the mean time of one image's reads and writes has lately gone.
 struct Diagnosis {
   FileId file;
-  uint32_t requests = 0, milliseconds = 0;
+  uint32_t requests = 0, failures = 0, milliseconds = 0;
+  uint16_t waited_seconds = 0;  // by its oldest request, which has not ended
   uint32_t limit_microseconds = 0, share_microseconds = 0;
   uint32_t own_microseconds = 0, array_microseconds = 0;
   bool is_wait_whole = true;  // else those two waits are only at the head of the guest's queue
@@ -76,9 +78,10 @@ struct Diagnosis {
 
   bool operator==(const Diagnosis&) const = default;
   static void fields(auto& codec, auto& self) {
-    codec(self.file, self.requests, self.milliseconds, self.limit_microseconds,
-          self.share_microseconds, self.own_microseconds, self.array_microseconds,
-          self.is_wait_whole, self.percent_at_limit, self.percent_held, self.worst_path);
+    codec(self.file, self.requests, self.failures, self.milliseconds, self.waited_seconds,
+          self.limit_microseconds, self.share_microseconds, self.own_microseconds,
+          self.array_microseconds, self.is_wait_whole, self.percent_at_limit, self.percent_held,
+          self.worst_path);
   }
 };
 

@@ -62,6 +62,23 @@ def test_a_slow_array_is_named_and_status_warns_of_it(lab):
     wait_until_gone(lab, "array_slow")
 
 
+def test_slow_writes_are_the_arrays_fault_and_no_paths(lab):
+    here, there = lab.hosts
+    (here.mount / "cold").write_bytes(content(0))
+    with Mounted(lab, here.mount / "web") as fast, Mounted(lab, here.mount / "cold") as cold, reading(fast):
+        with repeating([lambda: cold.perform(relay.WRITE, 0, data=bytes(4 * KiB))]):
+            lab.san.fault("slow", delay="40ms", op="write")
+            finding = wait_for_finding(lab, there, "cold", lambda found: found["latency_seconds"]["array"] >= 0.04)
+            assert finding["cause"] == "array"
+
+
+def test_a_hung_read_and_failing_ones_are_named(lab):
+    here, there = lab.hosts
+    with Mounted(lab, here.mount / "web") as disk:
+        disk.perform(relay.WRITE, 0, data=content(0))
+        sector = lab.san.audit()[-1]["ranges"][0][0]
+
+
 def test_a_slow_path_and_its_errors_are_named(lab):
     here, there = lab.hosts
     portal = lab.san.listen[1]

@@ -144,12 +144,14 @@ struct Render {
   }
   static Json of(const PathNote& record) {
     return {FIELD(name), FIELD(is_avoided), FIELD(microseconds), FIELD(others_microseconds),
-            FIELD(busy), FIELD(failed)};
+            FIELD(busy), FIELD(lost)};
   }
   static Json of(const Diagnosis& record) {
     return {FIELD(file),
             FIELD(requests),
+            FIELD(failures),
             FIELD(milliseconds),
+            FIELD(waited_seconds),
             FIELD(limit_microseconds),
             FIELD(share_microseconds),
             FIELD(own_microseconds),

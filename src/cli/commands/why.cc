@@ -28,7 +28,9 @@ struct Finding {
 };
 
 Duration time_of(uint32_t microseconds) { return 1us * int64_t(microseconds); }
-bool is_in_use(const Diagnosis& found) { return found.requests > 0 || found.percent_at_limit > 0; }
+bool is_in_use(const Diagnosis& found) {
+  return found.requests > 0 || found.percent_at_limit > 0 || found.waited_seconds > 0;
+}
 
 std::array<std::pair<std::string_view, Duration>, 4> parts_of(const Diagnosis& found) {
   return {{{"limit", time_of(found.limit_microseconds)},
@@ -44,19 +46,25 @@ Duration total_of(const Diagnosis& found) {
 }
 
 std::string_view cause_of(const Diagnosis& found) {
+  if (found.waited_seconds > 0) return "stall";
+  if (found.failures > 0) return "errors";
   if (!found.is_wait_whole && found.percent_at_limit >= telling_percent) return "limit";
   if (!found.is_wait_whole && found.percent_held >= telling_percent) return "share";
   return std::ranges::max(parts_of(found), {}, [](const auto& part) { return part.second; }).first;
 }
 
+bool is_slower(const PathNote& path) {
+  return path.others_microseconds > 0 &&
+         time_of(path.microseconds) > 2 * time_of(path.others_microseconds) + 1ms;
+}
+
 bool is_remarkable(const PathNote& path) {
-  const bool is_slower = path.others_microseconds > 0 &&
-                         time_of(path.microseconds) > 2 * time_of(path.others_microseconds) + 1ms;
-  return is_slower || path.is_avoided || path.busy > 0 || path.failed > 0;
+  return is_slower(path) || path.is_avoided || path.busy > 0 || path.lost > 0;
 }
 
 std::string next_step(const Diagnosis& found) {
   const std::string_view cause = cause_of(found);
+  if (cause == "stall" || cause == "errors") return "see 'atsfs status' and the log on that host";
   if (cause == "limit") return "raise its limit, or its directory's, with 'atsfs limit'";
   if (cause == "share")
     return "it is among the busiest on a full array; limit the others, or give it an 'atsfs "
@@ -82,6 +90,8 @@ OrderedJson to_json(const Finding& finding) {
   json["latency_seconds"] = {{"total", in_seconds(total_of(found))}};
   for (const auto& [name, time] : parts_of(found))
     json["latency_seconds"][std::string(name)] = in_seconds(time);
+  json["failures"] = found.failures;
+  json["waited_seconds"] = found.waited_seconds;
   json["wait_is_whole"] = found.is_wait_whole;
   json["share_at_limit"] = found.percent_at_limit / 100.0;
   json["share_held"] = found.percent_held / 100.0;
@@ -90,10 +100,10 @@ OrderedJson to_json(const Finding& finding) {
                      ? OrderedJson()
                      : OrderedJson{{"name", path.name},
                                    {"avoided", path.is_avoided},
-                                   {"mean_latency_seconds", path.microseconds / 1e6},
-                                   {"others_mean_latency_seconds", path.others_microseconds / 1e6},
+                                   {"takes_over_seconds", path.microseconds / 1e6},
+                                   {"others_take_under_seconds", path.others_microseconds / 1e6},
                                    {"busy", path.busy},
-                                   {"failed", path.failed}};
+                                   {"lost", path.lost}};
   json["neighbours"] = OrderedJson(finding.neighbours);
   return json;
 }
@@ -105,13 +115,13 @@ void line(std::string_view heading, const std::string& text) {
 void print_path(const PathNote& path) {
   std::vector<std::string> notes;
   if (path.is_avoided) notes.emplace_back("is avoided");
-  if (path.microseconds > 0 && path.others_microseconds > 0) {
-    notes.push_back(fmt::format("takes {}, and the others {}",
+  if (is_slower(path)) {
+    notes.push_back(fmt::format("always takes over {}, and another can take under {}",
                                 format_duration(time_of(path.microseconds)),
                                 format_duration(time_of(path.others_microseconds))));
   }
   if (path.busy > 0) notes.push_back(fmt::format("had {} BUSY answers", path.busy));
-  if (path.failed > 0) notes.push_back(fmt::format("had {} failed commands", path.failed));
+  if (path.lost > 0) notes.push_back(fmt::format("lost {} commands", path.lost));
   line("path:", fmt::format("{} {}", path.name, fmt::join(notes, "; ")));
 }
 
@@ -119,11 +129,14 @@ void print(const Finding& finding) {
   if (!finding.answer) return line("image:", finding.path + " is open on no host");
   const auto& [host, found] = *finding.answer;
   const double seconds = std::max(found.milliseconds, 1U) / 1000.0;
-  line(
-      "image:",
-      fmt::format("{} on {}{}, with {} in {:.0f} s", finding.path, host, note_of_caps(finding.caps),
-                  counted(found.requests, "read or write", "reads and writes"), seconds));
+  line("image:",
+       fmt::format("{} on {}{}, with {} ended in {:.0f} s", finding.path, host,
+                   note_of_caps(finding.caps),
+                   counted(found.requests, "read or write", "reads and writes"), seconds));
   if (!is_in_use(found)) return;
+  if (found.failures > 0) line("errors:", fmt::format("{} of those failed", found.failures));
+  if (found.waited_seconds > 0)
+    line("stall:", fmt::format("a request has waited for {} s", found.waited_seconds));
   std::vector<std::string> parts;
   for (const auto& [name, time] : parts_of(found))
     parts.push_back(fmt::format("{} {}", name, time == 0s ? "0" : format_duration(time)));

@@ -40,10 +40,7 @@ void PathMeter::note(const Reply& reply, uint64_t timed_bytes, Duration took) {
     counts.busy += reply.outcome == Outcome::busy;
     counts.lost += reply.outcome == Outcome::lost;
     counts.failed += is_a_failure(reply);
-  } else if (timed_bytes > PathCounts::most_small_bytes) {
-    counts.large_bytes += timed_bytes;
-    counts.large_nanoseconds += took.count();
-  } else if (timed_bytes > 0) {
+  } else if (timed_bytes > 0 && timed_bytes <= PathCounts::most_small_bytes) {
     const uint64_t steps = std::max(took - 1ns, 0ns) / PathCounts::upper_bound(0);
     ++counts.small_by_time[std::min<size_t>(std::bit_width(steps), PathCounts::bounded_buckets)];
     counts.small_nanoseconds += took.count();
