@@ -1,5 +1,6 @@
 """`atsfs why` from another host, the warning of a slow array, the metrics behind them, and the log of deletions."""
 
+import contextlib
 import os
 import re
 
@@ -75,8 +76,22 @@ def test_slow_writes_are_the_arrays_fault_and_no_paths(lab):
 def test_a_hung_read_and_failing_ones_are_named(lab):
     here, there = lab.hosts
     with Mounted(lab, here.mount / "web") as disk:
-        disk.perform(relay.WRITE, 0, data=content(0))
-        sector = lab.san.audit()[-1]["ranges"][0][0]
+        disk.perform(relay.WRITE, 0, data=content(0)[: 20 * KiB])
+        lab.san.status()  # which writes the audit log
+        writes = [event["ranges"][0] for event in lab.san.audit() if event.get("op") == "write"]
+        sectors = [f"{first}+{count}" for first, count in writes if count == 40][-1]
+
+        def read():
+            with contextlib.suppress(OSError):
+                disk.perform(relay.READ, 0, 4 * KiB)
+
+        with repeating([read]):
+            for kind, cause in {"medium-error": "errors", "stall": "stall"}.items():
+                fault = lab.san.fault(kind, sectors=sectors)
+                try:
+                    wait_for_finding(lab, there, "web", lambda found, cause=cause: found["cause"] == cause)
+                finally:
+                    lab.san.clear(fault)
 
 
 def test_a_slow_path_and_its_errors_are_named(lab):
