@@ -1,5 +1,6 @@
 """What snapshots and backups cost, beside what has changed. Guests scatter small writes."""
 
+import json
 import mmap
 import os
 import random
@@ -97,39 +98,55 @@ def fresh_subjects(contest: Contest, **setting: object) -> Iterator[Atsfs]:
                 yield subject
 
 
+def live_blocks(subject: Atsfs, disks: list[Disk]) -> int:
+    reports = [json.loads(subject.lab.atsfs("info", disk.path, "--json").stdout) for disk in disks]
+    return sum(report["allocated_bytes"] for report in reports) // MIB
+
+
+def has_packs(subject: Atsfs) -> bool:
+    return '"packs"' in subject.lab.atsfs("status", subject.host(0).mount, "--json", check=False).stdout
+
+
+@contextmanager
+def metered_until_freed(subject: Atsfs, hosts: int, blocks: int) -> Iterator[dict[str, float]]:
+    goal = subject.counters(range(hosts))["blocks_freed"] + blocks
+    with metered(subject) as cost:
+        yield cost
+        while subject.counters(range(hosts))["blocks_freed"] < goal:
+            time.sleep(0.05)
+
+
 def deletion(contest: Contest) -> None:
-    """Every disk's older snapshot is deleted, after a day that wrote one page in each of its blocks."""
+    """After a day that wrote one page in each of its blocks, every disk gets a snapshot, and loses the older one."""
     hosts, blocks = contest.scaled((8, list(range(0, 2048, 4))), (2, list(range(0, 64, 4))))
     for subject in fresh_subjects(contest, hosts=hosts):
         dice = random.Random(contest.round)
         disks = [Disk(subject.path(f"disk-{host}", host)) for host in range(hosts)]
+        holders = [open(disk.path, "w+b", buffering=0) for disk in disks]  # as guests do
+        for holder, disk in zip(holders, disks, strict=True):
+            holder.truncate(20 << 30)
+            disk.write_a_page_in_each(blocks, 0, dice)
+            subject.lab.atsfs("snapshot", "create", f"{disk.path}@old")
+        used = sum(disk.path.stat().st_blocks * 512 for disk in disks)
         for disk in disks:
-            with open(disk.path, "wb") as file:
-                file.truncate(20 << 30)
-        used = []
-        for day, name in enumerate(("old", "new")):
-            for disk in disks:
-                disk.write_a_page_in_each(blocks, day, dice)
-                subject.lab.atsfs("snapshot", "create", f"{disk.path}@{name}")
-            used.append(sum(disk.path.stat().st_blocks * 512 for disk in disks))
+            disk.write_a_page_in_each(blocks, 1, dice)
         changed_mib = hosts * len(blocks)
-        holders = [open(disk.path, "r+b", buffering=0) for disk in disks]  # as guests do
-        for holder in holders:
-            os.pwrite(holder.fileno(), bytes(PAGE), MIB)
         contest.rest([subject])
-        goal = subject.counters(range(hosts))["blocks_freed"] + changed_mib
-        with metered(subject) as cost:
+        with metered_until_freed(subject, hosts, changed_mib * has_packs(subject)) as packing:
+            in_parallel(partial(subject.lab.atsfs, "snapshot", "create"), [f"{disk.path}@new" for disk in disks])
+        contest.rest([subject])
+        kept = sum(disk.path.stat().st_blocks * 512 for disk in disks) - used
+        with metered_until_freed(subject, hosts, live_blocks(subject, disks) - changed_mib) as cost:
             in_parallel(partial(subject.lab.atsfs, "snapshot", "delete"), [f"{disk.path}@old" for disk in disks])
-            while subject.counters(range(hosts))["blocks_freed"] < goal:
-                time.sleep(0.05)
         for holder, disk in zip(holders, disks, strict=True):
             holder.close()
             disk.read(list(disk.days), Path(f"{disk.path}@new"))
         contest.record(
             subject,
             moved_per_changed_byte=(cost["read"] + cost["write"]) / (changed_mib * PAGE),
-            night_hours=NIGHTS_MIB / changed_mib * cost["seconds"] / 3600,
-            space_per_changed_byte=(used[1] - used[0]) / (changed_mib * PAGE),
+            moved_to_pack_per_changed_byte=(packing["read"] + packing["write"]) / (changed_mib * PAGE),
+            night_hours=NIGHTS_MIB / changed_mib * (packing["seconds"] + cost["seconds"]) / 3600,
+            space_per_changed_byte=kept / (changed_mib * PAGE),
         )
 
 
@@ -141,7 +158,9 @@ def large_week(contest: Contest) -> None:
         size = disk.path.stat().st_size
         hot = dice.sample(range(size // MIB), writes)
         for day in range(days):
-            subject.lab.atsfs("snapshot", "create", f"{disk.path}@n{day}")
+            # A pack's last few versions can be left for the next night.
+            with metered_until_freed(subject, 2, (writes - 15) * (day > 0 and has_packs(subject))):
+                subject.lab.atsfs("snapshot", "create", f"{disk.path}@n{day}")
             disk.write_a_page_in_each(hot, day, dice)
         contest.rest([subject])
         disk.path = subject.path(image_name(0), 1)

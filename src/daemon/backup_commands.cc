@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration longest_wait_for_rejoin = 10s;
 
-using Look = Task<Result<Json>> (*)(ImageContext& context, FileId file, const Json& request);
+using Look = Task<Result<Json>> (*)(Snapshots& snapshots, FileId file, const Json& request);
 
 // A snapshot is named by the [epoch, identity] that its list gave.
 Result<SnapshotId> snapshot_in(const Json& request, const char* name, FileId file) {
@@ -19,9 +19,10 @@ Result<SnapshotId> snapshot_in(const Json& request, const char* name, FileId fil
   return SnapshotId{file, {key.first}, {key.second}};
 }
 
-Task<Result<Json>> list(ImageContext& context, FileId file, const Json& request) {
+Task<Result<Json>> list(Snapshots& snapshots, FileId file, const Json& request) {
   CO_ASSIGN(const bool with_space, field<bool>(request, "with_space"));
-  CO_ASSIGN(const std::shared_ptr<SnapshotView> view, co_await SnapshotView::load(context, file));
+  CO_ASSIGN(const std::shared_ptr<SnapshotView> view,
+            co_await SnapshotView::load(snapshots.context(), file));
   const std::vector<SnapshotRow>& rows = view->table().snapshots;
   std::vector<uint64_t> frees(rows.size());
   if (with_space) {
@@ -42,7 +43,7 @@ Task<Result<Json>> list(ImageContext& context, FileId file, const Json& request)
   co_return listed;
 }
 
-Task<Result<Json>> changes(ImageContext& context, FileId file, const Json& request) {
+Task<Result<Json>> changes(Snapshots& snapshots, FileId file, const Json& request) {
   CO_ASSIGN(const SnapshotId snapshot, snapshot_in(request, "snapshot", file));
   CO_ASSIGN(const uint64_t offset, field<uint64_t>(request, "offset"));
   std::optional<SnapshotId> base;
@@ -50,16 +51,16 @@ Task<Result<Json>> changes(ImageContext& context, FileId file, const Json& reque
     const uint64_t inode = field<uint64_t>(request, "base_inode").value_or(file.inode_number());
     CO_ASSIGN(base, snapshot_in(request, "base", FileId::from_inode_number(inode)));
   }
-  SnapshotReader reader(context, snapshot);
-  CO_ASSIGN(const Changes found, co_await reader.changes(base, offset));
+  const std::shared_ptr<SnapshotReader> reader = snapshots.reader_of(snapshot);
+  CO_ASSIGN(const Changes found, co_await reader->changes(base, offset));
   Json extents = Json::array();
   for (const auto& [at, length, is_zero] : found.extents) extents.push_back({at, length, is_zero});
   co_return Json{{"extents", std::move(extents)}, {"end", found.end}};
 }
 
-Task<Result<Json>> has_image_changed(ImageContext& context, FileId file, const Json& request) {
+Task<Result<Json>> has_image_changed(Snapshots& snapshots, FileId file, const Json& request) {
   CO_ASSIGN(const SnapshotId snapshot, snapshot_in(request, "snapshot", file));
-  SnapshotReader reader(context, snapshot);
+  SnapshotReader reader(snapshots.context(), snapshot);
   CO_ASSIGN(const bool has_changed, co_await reader.has_image_changed());
   co_return Json{{"has_changed", has_changed}};
 }
@@ -83,7 +84,7 @@ Task<Result<Json>> serve(Host* host, Look look, Json request) {
   for (std::optional<Instant> deadline;; co_await host->loop().sleep(20ms)) {
     const std::shared_ptr<Volume> volume = host->volume();
     Result<Json> answer =
-        co_await look(volume->snapshots().context(), FileId::from_inode_number(inode), request);
+        co_await look(volume->snapshots(), FileId::from_inode_number(inode), request);
     if (!deadline) deadline = host->loop().now() + longest_wait_for_rejoin;
     if (!failed_with(answer, Code::fenced) || host->loop().now() > *deadline) co_return answer;
   }

@@ -14,7 +14,7 @@ namespace atsfs::fuse {
 
 struct SnapshotNodes::Reader {
   std::shared_ptr<Volume> volume;
-  SnapshotReader snapshot;
+  std::shared_ptr<SnapshotReader> snapshot;
 };
 
 namespace {
@@ -55,7 +55,7 @@ Task<Result<uint64_t>> read_as_a_chore(SnapshotNodes::Reader& reader, uint64_t o
     const iovec piece{static_cast<uint8_t*>(into.iov_base) + done,
                       std::min(pace.piece_bytes(), into.iov_len - done)};
     CO_ASSIGN(const ChorePace::Step step, co_await pace.begin_step(piece.iov_len));
-    CO_ASSIGN(const uint64_t length, co_await reader.snapshot.read(offset + done, {&piece, 1}));
+    CO_ASSIGN(const uint64_t length, co_await reader.snapshot->read(offset + done, {&piece, 1}));
     done += length;
     has_ended = length < piece.iov_len;
   }
@@ -116,7 +116,7 @@ class SnapshotRequest {
   Task<Result<Attributes>> find_attributes() {
     const std::shared_ptr<Volume> volume = co_await request_.volume();
     const auto reader = nodes_.new_reader(request_.inode, volume);
-    co_return co_await reader->snapshot.attributes();
+    co_return co_await reader->snapshot->attributes();
   }
 
   Task<Status> get_attributes() {
@@ -136,6 +136,9 @@ class SnapshotRequest {
       CO_TRY(co_await hold(request_.id));
       filesystem_.snapshot_holds.note_guest(request_.id, process_of(pid_t(request_.header.pid)));
     }
+    // So that it keeps the leaves which a list of its changes loads.
+    const std::shared_ptr<Volume> volume = co_await request_.volume();
+    nodes_.shared_reader(request_.inode, volume);
     co_return co_await answer_with(fuse_open_out{.fh = request_.id, .open_flags = FOPEN_DIRECT_IO});
   }
 
@@ -180,7 +183,7 @@ class SnapshotRequest {
     BufferPool::Buffer memory(filesystem_.read_buffers, party.key(), wanted.bytes);
     const iovec into = co_await memory.take();
     CO_ASSIGN(const uint64_t length,
-              co_await (is_a_guests ? reader->snapshot.read(wanted.offset, {&into, 1})
+              co_await (is_a_guests ? reader->snapshot->read(wanted.offset, {&into, 1})
                                     : read_as_a_chore(*reader, wanted.offset, into)));
     if (wanted.fills_cache) filesystem_.page_expiry->announce(request_.inode, wanted.range());
     co_await wanted.answer(request_.connection, core_, &memory, length);
@@ -192,7 +195,7 @@ class SnapshotRequest {
     const std::shared_ptr<Volume> volume = co_await request_.volume();
     const auto reader = nodes_.shared_reader(request_.inode, volume);
     CO_ASSIGN(const uint64_t found,
-              co_await reader->snapshot.seek(wanted.offset, wanted.whence == SEEK_DATA));
+              co_await reader->snapshot->seek(wanted.offset, wanted.whence == SEEK_DATA));
     co_return co_await answer_with(fuse_lseek_out{found});
   }
 
@@ -258,14 +261,15 @@ void SnapshotNodes::forget(uint64_t id, uint64_t lookups) {
 
 std::shared_ptr<SnapshotNodes::Reader> SnapshotNodes::new_reader(
     uint64_t id, std::shared_ptr<Volume> volume) const {
-  ImageContext& context = volume->snapshots().context();
-  return std::shared_ptr<Reader>(new Reader{std::move(volume), {context, snapshot_of(id)}});
+  auto own = std::make_shared<SnapshotReader>(volume->snapshots().context(), snapshot_of(id));
+  return std::make_shared<Reader>(std::move(volume), std::move(own));
 }
 
 std::shared_ptr<SnapshotNodes::Reader> SnapshotNodes::shared_reader(
     uint64_t id, std::shared_ptr<Volume> volume) {
   std::shared_ptr<Reader>& reader = nodes_.at(id).reader;
-  if (!reader || reader->volume != volume) reader = new_reader(id, std::move(volume));
+  if (!reader || reader->volume != volume)
+    reader = std::make_shared<Reader>(volume, volume->snapshots().reader_of(snapshot_of(id)));
   return reader;
 }
 

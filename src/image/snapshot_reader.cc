@@ -195,7 +195,10 @@ template <typename T, typename Ask>
 Task<Result<T>> SnapshotReader::answer(Ask ask, std::optional<SnapshotId> other) {
   CO_ASSIGN(std::shared_ptr<SnapshotView> view, co_await view_after(0));
   // It may be older than the other snapshot, or have met a deletion that then failed.
-  if (other || !row_of(*view, id_)) {
+  // An earlier snapshot of the file was in the table before this one.
+  const bool has_the_other = !other || (id_ != image_at_rest(id_.file) && other->file == id_.file &&
+                                        other->epoch < id_.epoch && row_of(*view, *other));
+  if (!has_the_other || !row_of(*view, id_)) {
     CO_ASSIGN(view, co_await view_after(events_));
   }
   for (int failures = 0;;) {

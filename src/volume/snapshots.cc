@@ -1,6 +1,7 @@
 #include "volume/snapshots.h"
 
 #include "base/hooks.h"
+#include "image/snapshot_reader.h"
 #include "locks/command_locks.h"
 #include "map/snapshots.h"
 #include "volume/clones.h"
@@ -57,6 +58,7 @@ struct Snapshots::Parts {
   Registry& registry = context.registry;
   SnapshotWorker worker{context, images};
   SnapshotMail mail{context, images, directories, worker};
+  std::map<SnapshotId, std::weak_ptr<SnapshotReader>> readers{};
 
   Task<Result<SnapshotRequest>> new_request(Operation operation, std::vector<FileId> targets,
                                             std::string name, SnapshotCall call);
@@ -262,6 +264,14 @@ Snapshots::~Snapshots() = default;
 
 void Snapshots::start() { parts_->mail.start(); }
 ImageContext& Snapshots::context() const { return parts_->context; }
+
+std::shared_ptr<SnapshotReader> Snapshots::reader_of(SnapshotId snapshot) {
+  std::erase_if(parts_->readers, [](const auto& each) { return each.second.expired(); });
+  std::weak_ptr<SnapshotReader>& known = parts_->readers[snapshot];
+  std::shared_ptr<SnapshotReader> reader = known.lock();
+  if (!reader) known = reader = std::make_shared<SnapshotReader>(context(), snapshot);
+  return reader;
+}
 
 Task<Status> Snapshots::create(std::vector<FileId> targets, std::string name, SnapshotCall call) {
   CO_ASSIGN(const SnapshotRequest request,

@@ -23,6 +23,7 @@ class Directories;
 class Images;
 struct ImageContext;
 class Locks;
+class SnapshotReader;
 
 // What IMAGE@NAME meant as a command began. Every attempt of that command is given the same.
 struct Aim {
@@ -62,6 +63,8 @@ class Snapshots {
   ~Snapshots();
   void start();
   ImageContext& context() const;
+  // All who read one snapshot at a time share its leaves. It must not outlive the Volume.
+  std::shared_ptr<SnapshotReader> reader_of(SnapshotId snapshot);
 
   // One instant of all the files (P11), or none. Code::busy if two hosts hold some of them.
   Task<Status> create(std::vector<FileId> targets, std::string name, SnapshotCall call = {});

@@ -123,6 +123,35 @@ SCENARIO(a_lost_list_of_leaves_in_use_costs_only_time) {
   stage.finish({});
 }
 
+// As for any page of a map, checkpoints fail meanwhile, and the journal keeps what was answered.
+SCENARIO(a_list_of_leaves_in_use_that_cannot_be_written_hides_no_leaf) {
+  for (const bool crashes : {false, true}) {
+    LeavesStage stage(small_cluster(seed, 2));
+    const Sector bad = stage.list.copies[seed % 2];
+    const Bytes leaf = stage.page_at(stage.near_leaf.copies[0]);
+    stage.referee.note_failing_commands();
+    const auto tripwires = stage.cluster.intercept;
+    stage.cluster.intercept = [&](Life&, const san::CommandView& command) {
+      const bool is_bad = command.operation == san::Operation::write &&
+                          bad.value - command.ranges.front().first < command.ranges.front().count;
+      return is_bad ? refusal : san::Treatment{};
+    };
+    stage.must(stage.image.write(near, page_bytes));
+    stage.must(stage.image.sync());
+    require(!stage.cluster.run(stage.take("t")), "P11", "a snapshot lacks its checkpoint");
+    stage.cluster.run_for(3s);
+    require(stage.page_at(stage.near_leaf.copies[0]) == leaf, "format", "a leaf went first");
+    stage.must(stage.open(1, "image").read(near, page_bytes), "P1");
+    if (crashes) stage.faults.crash(stage.life(0));
+    stage.cluster.run_for(2 * stage.window());
+    stage.cluster.intercept = tripwires;
+    if (crashes) stage.wait_for_recovery(stage.life(0));
+    stage.holder = crashes ? &stage.move_to(1) : &stage.hand_to(1);
+    stage.read_all();
+    stage.finish({});
+  }
+}
+
 SCENARIO(an_old_copy_of_the_list_is_gone_before_it_matters) {
   LeavesStage stage(small_cluster(seed, 2));
   const Bytes old = stage.page_at(stage.list.copies[1]);
