@@ -10,6 +10,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 ## The protocol
 
 - [Initiator names and mending: which design](names-and-mending.md)
+- [Proving the promises on somebody else's array](burn-in.md)
 - [One format, and converting older volumes](one-format.md)
 - [What keeping tenants apart costs](cost-of-ring-proxies.md)
 - [Why a takeover waits for what it cannot read](unreadable-at-a-takeover.md)
@@ -150,6 +151,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A write vouches for its fsync](vouched-fsync.md)
 - [A worker visits the core](visits.md)
 - [The flat path: from a worker's request to the array and back](flat-path.md)
+- [A thread that wakes is cold](cold-wake.md)
 - [Convoys, and blocks and journal room that are lent ahead](lending.md)
 - [Workers flush their own writes](workers-flushes.md)
 - [Workers on kernel devices](kernel-workers.md)
@@ -165,6 +167,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The memory of exports](export-memory.md)
 - [Capping an image](limits.md)
 - [One scheduler for the array](scheduler.md)
+- [A cache of origins, for boot storms](origin-cache.md)
+- [Saying why a disk is slow](why.md)
 - [Corking libiscsi's socket](iscsi-batching.md). **No longer holds.**
 - [How large a discard an export takes](discard-limit.md)
 - [At the limits of the format](beyond-48-hosts.md)

@@ -1,10 +1,10 @@
 pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 
 # Commands register themselves from static objects, which a linker would drop from a library.
-file(GLOB sources CONFIGURE_DEPENDS *.cc commands/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc backup/*.cc commands/*.cc)
 add_executable(atsfs ${sources})
-target_link_libraries(atsfs PRIVATE atsfs_check atsfs_daemon atsfs_export atsfs_fuse atsfs_qualify atsfs_repair
-                                    CLI11::CLI11 PkgConfig::toml)
+target_link_libraries(atsfs PRIVATE atsfs_burn_in atsfs_check atsfs_daemon atsfs_export atsfs_fuse atsfs_qualify
+                                    atsfs_repair CLI11::CLI11 PkgConfig::toml)
 # Where the package keeps the libraries that Debian's releases do not have in common.
 target_link_options(atsfs PRIVATE LINKER:-rpath,/usr/lib/atsfs)
 
@@ -14,3 +14,10 @@ add_custom_target(atsfs_commit BYPRODUCTS commit.h
                           -P ${CMAKE_SOURCE_DIR}/cmake/commit.cmake)
 add_dependencies(atsfs atsfs_commit)
 set_property(SOURCE version.cc PROPERTY INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})
+
+# The data path's functions lie side by side: see journal/cold-wake.md. A name that has gone stale
+# costs a little speed and nothing else.
+set(hot_functions ${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.txt)
+target_link_options(atsfs PRIVATE LINKER:--symbol-ordering-file=${hot_functions}
+                                  LINKER:--no-warn-symbol-ordering)
+set_property(TARGET atsfs APPEND PROPERTY LINK_DEPENDS ${hot_functions})

@@ -21,6 +21,7 @@ enum class Feature : uint8_t {
   packs = 24,         // small versions that a snapshot has sealed share blocks
   lone_pages = 25,    // a journal goes on past a page of which one copy cannot be written
   advice = 26,        // a slot tells what its host wants of the array, and of changes of limits
+  diagnoses = 27,     // a status page tells of a slow array, and answers `atsfs why`
   for_tests = 31,     // adds nothing, and only a build with test hooks can know it
 };
 
