@@ -98,9 +98,9 @@ def fresh_subjects(contest: Contest, **setting: object) -> Iterator[Atsfs]:
                 yield subject
 
 
-def live_blocks(subject: Atsfs, disks: list[Disk]) -> int:
+def bytes_of(subject: Atsfs, disks: list[Disk], *fields: str) -> int:
     reports = [json.loads(subject.lab.atsfs("info", disk.path, "--json").stdout) for disk in disks]
-    return sum(report["allocated_bytes"] for report in reports) // MIB
+    return sum(report[field] for report in reports for field in fields)
 
 
 def has_packs(subject: Atsfs) -> bool:
@@ -127,7 +127,7 @@ def deletion(contest: Contest) -> None:
             holder.truncate(20 << 30)
             disk.write_a_page_in_each(blocks, 0, dice)
             subject.lab.atsfs("snapshot", "create", f"{disk.path}@old")
-        used = sum(disk.path.stat().st_blocks * 512 for disk in disks)
+        used = bytes_of(subject, disks, "allocated_bytes", "map_bytes")
         for disk in disks:
             disk.write_a_page_in_each(blocks, 1, dice)
         changed_mib = hosts * len(blocks)
@@ -135,8 +135,9 @@ def deletion(contest: Contest) -> None:
         with metered_until_freed(subject, hosts, changed_mib * has_packs(subject)) as packing:
             in_parallel(partial(subject.lab.atsfs, "snapshot", "create"), [f"{disk.path}@new" for disk in disks])
         contest.rest([subject])
-        kept = sum(disk.path.stat().st_blocks * 512 for disk in disks) - used
-        with metered_until_freed(subject, hosts, live_blocks(subject, disks) - changed_mib) as cost:
+        kept = bytes_of(subject, disks, "allocated_bytes", "map_bytes") - used
+        to_free = bytes_of(subject, disks, "allocated_bytes") // MIB - changed_mib
+        with metered_until_freed(subject, hosts, to_free) as cost:
             in_parallel(partial(subject.lab.atsfs, "snapshot", "delete"), [f"{disk.path}@old" for disk in disks])
         for holder, disk in zip(holders, disks, strict=True):
             holder.close()

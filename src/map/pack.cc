@@ -82,7 +82,7 @@ Task<Result<std::optional<Version>>> Pack::open_twin(const PlacedVersion& member
                .block = place.pack,
                .value = uint64_t(place.first) << 32 | source.epoch.value});
   for (const PageRun run : std::span(runs).subspan(1)) {
-    CO_TRY(co_await map_.prepare_step(logical, *plane));
+    CO_TRY(co_await map_.prepare_step(logical, plane));
     map_.own(logical, twin, run);
   }
   co_return twin;
