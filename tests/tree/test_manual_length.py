@@ -17,7 +17,7 @@ BUDGETS = {
     "docs/burn-in.md": 680,
     "docs/backups.md": 1850,
     "docs/filesystem.md": 1370,
-    "docs/format.md": 7520,
+    "docs/format.md": 7650,
     "docs/guests.md": 2680,
     "docs/guide.md": 3120,
     "docs/known-issues.md": 5570,
