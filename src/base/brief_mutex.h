@@ -1,7 +1,11 @@
 // For what busy threads each hold for a moment in every request. A waiter tries for a while before
 // it sleeps, since waking takes far longer than the holder does. See journal/crowded-threads.md.
+//
+// Unless it is contended it calls no library, whose pages would be cold: see footprint.h.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <mutex>
 
 namespace atsfs {
@@ -9,25 +13,25 @@ namespace atsfs {
 class BriefMutex {
  public:
   void lock() {
-    for (int tries = 0; tries < tries_before_sleep; ++tries) {
-      if (mutex_.try_lock()) return;
-      pause();
-    }
-    mutex_.lock();
+    if (!try_lock()) wait_and_lock();
   }
-  bool try_lock() { return mutex_.try_lock(); }
-  void unlock() { mutex_.unlock(); }
+  bool try_lock() {
+    State expected = State::unlocked;
+    return state_.compare_exchange_strong(expected, State::locked, std::memory_order_acquire,
+                                          std::memory_order_relaxed);
+  }
+  void unlock() {
+    if (state_.exchange(State::unlocked, std::memory_order_release) == State::contended)
+      wake_one(&state_);
+  }
 
  private:
-  static constexpr int tries_before_sleep = 200;
+  enum class State : uint32_t { unlocked, locked, contended };  // the last may have sleepers
 
-  static void pause() {
-#ifdef __x86_64__
-    for (int pauses = 0; pauses < 4; ++pauses) __builtin_ia32_pause();
-#endif
-  }
+  void wait_and_lock();
+  static void wake_one(const void* futex);  // which another thread may have destroyed
 
-  std::mutex mutex_;
+  std::atomic<State> state_ = State::unlocked;
 };
 
 }  // namespace atsfs

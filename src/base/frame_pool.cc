@@ -4,6 +4,7 @@
 #include <new>
 #include <utility>
 
+#include "base/footprint.h"
 #include "base/units.h"
 
 namespace atsfs {
@@ -39,6 +40,7 @@ void* allocate_frame(size_t bytes) {
   bytes = round_up(bytes, size_step);
   FreeFrame*& list = pool.lists[bytes / size_step];
   if (!list) return ::operator new(bytes);
+  Footprint::note(list, bytes);
   pool.kept_bytes -= bytes;
   return std::exchange(list, list->next);
 }

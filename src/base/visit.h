@@ -37,7 +37,6 @@ class Visit {
 
  private:
   Runtime& worker_;
-  std::vector<std::function<void()>> last_actions_;
 };
 
 // co_await visit(core, here): as core.enter().

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/assert.h"
+#include "base/footprint.h"
 #include "base/store_in_order.h"
 
 namespace atsfs {
@@ -56,6 +57,7 @@ ChangeTrail::Place ChangeTrail::Writer::begin(const ChangeEntry& entry) {
     if (++next_ == entries_.size()) next_ = 0;
   } while (entries_[next_].ended == 0);
   ChangeEntry& place = entries_[next_];
+  note_use(&trail_->header(), ring_, &place + 1);
   if (place.extent.sectors > 0)
     store_in_order(ring_->forgotten_through, std::max(ring_->forgotten_through, place.ended));
   store_in_order(place.ended, uint64_t(0));

@@ -1,5 +1,7 @@
 #include "device/noting_channel.h"
 
+#include "base/footprint.h"
+
 namespace atsfs {
 
 // It frees itself as it ends.
@@ -50,6 +52,8 @@ class NotingChannel::Noted : public Pooled {
 };
 
 void NotingChannel::start(Transfer& transfer) {
+  note_use(&changes_, &notices_);
+  note_virtual_use(&channel_);
   if (!transfer.is_write && !notices_.are_possible()) return channel_.start(transfer);
   (new Noted(*this, transfer))->start();
 }

@@ -1,10 +1,12 @@
 #include "device/recent_changes.h"
 
+#define XXH_INLINE_ALL  // the data path calls no library for this: see journal/cold-wake.md
 #include <xxhash.h>
 
 #include <algorithm>
 #include <climits>
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "base/task_group.h"
 #include "device/scsi/lun_traits.h"
@@ -41,6 +43,8 @@ RecentChanges::Change::Change(RecentChanges& changes, ThreadId thread, const Ent
   entry_.began = changes.clock_;
   const std::scoped_lock lock(log_.mutex);
   log_.in_flight.push_back(&entry_);
+  note_use(&log_.mutex, &log_.count, &log_.trail, log_.in_flight.data(), &changes.clock_,
+           &log_.ended[(log_.count + 1) % log_.ended.size()]);
   if (log_.trail) place_ = log_.trail->begin(entry_);
 }
 

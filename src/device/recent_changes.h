@@ -12,6 +12,7 @@
 #include <list>
 #include <mutex>
 
+#include "base/brief_mutex.h"
 #include "device/change_trail.h"
 #include "device/device.h"
 #include "device/scsi/path.h"
@@ -23,7 +24,7 @@ class RecentChanges {
 
   // Each thread has its own, so its mutex is contended only while a session comes up.
   struct alignas(64) Log {
-    mutable std::mutex mutex;
+    mutable BriefMutex mutex;
     std::vector<const Entry*> in_flight;
     std::array<Entry, 256> ended;  // a ring
     uint64_t count = 0, writes_begun = 0;

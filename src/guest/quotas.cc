@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/footprint.h"
 #include "lease/file_records.h"
 #include "map/context.h"
 #include "map/plane_space.h"
@@ -174,8 +175,10 @@ Task<GrowthGate::Watch> Quotas::watch(FileId file) {
 }
 
 bool Quotas::take(FileId file) {
+  note_virtual_use(this);
   const auto found = files_.find(file);
   if (found == files_.end()) return true;
+  note_use(&*found);
   if (!found->second.directories) return false;
   if (is_due(found->second)) counting_.spawn(learn_again(file));
   auto has_credit = [this](FileId directory) { return accounts_.at(directory).credit > 0; };

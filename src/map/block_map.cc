@@ -1,5 +1,6 @@
 #include "map/block_map.h"
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "map/origin.h"
 
@@ -93,6 +94,8 @@ std::optional<MapEntry> BlockMap::entry(ThreadId thread, LogicalBlock logical) {
   ATSFS_ASSERT(logical < logical_end);
   if (is_direct(logical)) return root_.entries[logical.value];
   const NarrowEntries* leaf = leaves_.find(thread, leaf_of(logical));
+  note_use(&commons_, &leaves_, &commons_.cache, leaf,
+           leaf ? &leaf->all[offset_in_leaf(logical)] : nullptr);
   return leaf ? std::optional(leaf->all[offset_in_leaf(logical)]) : std::nullopt;
 }
 

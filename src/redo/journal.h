@@ -103,6 +103,7 @@ class Journal {
   Task<> send_batches();
   void send_soon();
   void send_what_is_due();
+  std::shared_ptr<Batch> make_batch(Sequence first, uint32_t count);
   void send_batch(Sequence first, uint32_t count);
   Task<> send_copy(std::shared_ptr<Batch> batch, int copy);
   void note_written(Sequence first, uint32_t count);
@@ -112,6 +113,9 @@ class Journal {
   HostSession& session_;
   Heartbeat& heartbeat_;
   std::deque<Unwritten> unwritten_;  // from written_end_ on
+  // These two only save a first write from the heap.
+  std::shared_ptr<Batch> spare_batch_;
+  std::vector<JournalRecord> spare_records_;
   Sequence written_end_, sent_end_;
   std::optional<Sequence> kept_off_;
   SharedMark written_mark_;

@@ -58,7 +58,8 @@ class alignas(64) SleepFlag {
     if (is_raised_.load(std::memory_order_relaxed))
       is_raised_.store(false, std::memory_order_relaxed);
   }
-  // After the work has been published. `bell` is the eventfd on which the owner sleeps.
+  // After the work has been published, and perhaps before that too. `bell` is the eventfd on which
+  // the owner sleeps.
   void wake(const Descriptor& bell) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
     if (is_raised_.load(std::memory_order_relaxed) && is_raised_.exchange(false)) bell.signal();
@@ -120,6 +121,7 @@ struct Hatch {
   };
   struct Head {
     SleepFlag proxy_sleeps;
+    std::atomic<bool> is_an_order_near;  // a hint, which the proxy lowers
     // The daemon writes these.
     std::atomic<uint64_t> disk_size;
     std::atomic<uint32_t> stage_pages;  // it only grows

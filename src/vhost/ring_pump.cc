@@ -34,6 +34,13 @@ void RingPump::look_at(Port& port) {
   if (!std::exchange(port.is_active, true)) active_.push_back(&port);
 }
 
+// Kicks that bring nothing must not keep a worker awake.
+void RingPump::announce_an_offer(Port& port) {
+  if (!is_open(port) || !std::exchange(port.has_offered_since_announcing, false)) return;
+  Outlet& outlet = outlet_of(port);
+  outlet.channel.thread_sleeps.wake(outlet.bell);
+}
+
 void RingPump::forget(Port& port) {
   ATSFS_ASSERT(!port.has_new_answers);
   for (Outlet* outlet : open_outlets_) {
@@ -119,6 +126,7 @@ Result<bool> RingPump::take_one(Port& port, Outlet& outlet) {
   if (offer.is_staged() && !request.fills_data() && !copy(taken, 0, hatch_.staged(offer)))
     offer.kind = BlockRequest::Kind::malformed;
   outlet.channel.offers.push(offer);
+  port.has_offered_since_announcing = true;
   return true;
 }
 
@@ -149,6 +157,7 @@ bool RingPump::obey_orders() {
     const uint32_t end = orders.pushed();
     if (orders.popped() == end) continue;
     has_obeyed = true;
+    if (expects_an_order()) expect_no_order();
     for (uint32_t next = orders.popped(); next != end;) {
       const Order order = orders.at(next);
       obey(*outlet, order);

@@ -22,6 +22,7 @@ struct Port {
   uint32_t running = 0, running_repeats = 0;
   bool is_broken = false, is_marked_running = false, has_offered_here = false;
   bool is_active = false, has_new_answers = false;
+  bool has_offered_since_announcing = false;
 };
 
 class RingPump {
@@ -31,6 +32,8 @@ class RingPump {
   void open_channel(ThreadId thread, Descriptor bell);
   // After a kick, and after any change that may have opened it.
   void look_at(Port& port);
+  // After a kick, so that the thread wakes while the request is being taken.
+  void announce_an_offer(Port& port);
   // Before its ring goes.
   void forget(Port& port);
 
@@ -40,6 +43,11 @@ class RingPump {
   // Asks for kicks and for the bell. False if there is work after all.
   bool prepare_to_sleep();
   void note_waking() { hatch_.head.proxy_sleeps.lower(); }
+  // A thread has said that it is about to give an order, and no order has been obeyed since.
+  bool expects_an_order() const {
+    return hatch_.head.is_an_order_near.load(std::memory_order_relaxed);
+  }
+  void expect_no_order() { hatch_.head.is_an_order_near.store(false, std::memory_order_relaxed); }
   uint32_t running() const { return taken_ - ended_; }
   uint32_t ended() const { return ended_; }  // it wraps
 

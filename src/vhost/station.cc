@@ -50,6 +50,7 @@ Station::Station(BlockDevice& device, const PoolsClients& clients, ThreadId thre
       bell_(std::move(bell)) {
   channel_.thread_sleeps.raise();
   flush_.set<&Station::flush>(this);
+  announce_.set<&Station::announce_an_order>(this);
 }
 
 Task<> Station::close() {
@@ -59,10 +60,18 @@ Task<> Station::close() {
   lane().wake();
   co_await tasks_.wait_until_fewer_than(1);
   loop_.forget(flush_.handle());
+  loop_.forget(announce_.handle());
+  Footprint::stop_recording();
   turn_.reset();
 }
 
 void Station::on_ready(uint32_t) {
+  if (loop_.lookout().is_idle()) {
+    footprint_.prefetch();
+    footprint_.record();
+    note_use(&channel_.offers, &device_, &device_.rings, &hatch_.head, &clients_,
+             hatch_.stage.data());
+  }
   stay_active();
   poll();
 }
@@ -162,6 +171,9 @@ void Station::start(const Offer& offer, Instant now) {
   if (thread_ != the_core) {
     device_.workers->note_rings_request(*clients_.at(offer.ring), thread_, moved);
     if ((request.moves_data() && offer.is_staged()) || request.kind == Kind::sync) {
+      note_use(&device_.image_queue(), &lane());
+      if (loop_.lookout().is_idle() && request.kind != Kind::sync)
+        loop_.before_replies(announce_.handle());
       loop_.lookout().note_request(now);
       return start_plain(offer, running);
     }
@@ -186,6 +198,7 @@ void Station::start_plain(const Offer& offer, Lane::Running running) {
 
 void Station::end_plain(std::unique_ptr<Plain> plain) {
   loop_.lookout().note_answer(loop_.now());
+  loop_.before_replies({});
   lane().note_end(plain->running);
   if (const Answer answer = device_.answer_for(plain->status))
     return conclude(plain->offer, {answer});
@@ -326,6 +339,14 @@ Task<bool> Station::have_copied(Order order) {
   while (!is_obeyed() && !device_.rings.is_given_up()) co_await copied_.wait();
   --awaited_copies_;
   co_return is_obeyed() && !hatch_.head.is_memory_lost;
+}
+
+// The proxy takes longer to wake than this thread takes over the replies of a lone request.
+void Station::announce_an_order() {
+  reached("order_was_announced");
+  hatch_.head.is_an_order_near.store(true, std::memory_order_relaxed);
+  hatch_.head.proxy_sleeps.wake(device_.rings.bell());
+  footprint_.prefetch();
 }
 
 void Station::ring_proxy() {

@@ -10,6 +10,7 @@
 #include <bitset>
 #include <list>
 
+#include "base/footprint.h"
 #include "vhost/block_device.h"
 
 namespace atsfs::vhost {
@@ -74,6 +75,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   bool push(const Order& order);
   void push_late_orders();
   Task<bool> have_copied(Order order);
+  void announce_an_order();
   void ring_proxy();
   void flush();
 
@@ -94,10 +96,11 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   std::bitset<decltype(RingChannel::offers)::capacity> withdrawn_;
   uint32_t orders_given_ = 0, end_of_room_ = 0;  // as their queue counts
   std::list<Order> late_orders_;
-  Callback flush_;
+  Callback flush_, announce_;
   Signal copied_{loop_}, ended_{loop_};
   TaskGroup tasks_{loop_};
   std::array<uint16_t, max_queues> running_by_ring_{};
+  Footprint footprint_;
 };
 
 // The stations of one connection. It is the core's.

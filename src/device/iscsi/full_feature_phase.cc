@@ -1,5 +1,6 @@
 #include "device/iscsi/full_feature_phase.h"
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "device/scsi/codes.h"
 #include "device/scsi/ending.h"
@@ -320,6 +321,7 @@ void FullFeaturePhase::give_tag(Call& call) {
   }
   const uint16_t place = free_places_.back();
   free_places_.pop_back();
+  note_use(&sent_[place], free_places_.data());
   sent_[place] = &call;
   call.tag = uint32_t(++tags_given_) << 16 | place;
 }

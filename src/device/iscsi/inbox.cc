@@ -9,8 +9,8 @@ constexpr size_t least_diverted_bytes = 16 * KiB;  // less is copied faster than
 // What follows a large PDU is likely to be another, so little more than its header is read.
 constexpr size_t lookahead_bytes = 256;
 
-bool ends_with_its_digest(std::span<const uint8_t> bytes) {
-  return std::ranges::equal(digest_of(bytes.first(bytes.size() - digest_bytes)),
+bool ends_with_its_digest(std::span<const uint8_t> bytes, Digest of_those_before = {}) {
+  return std::ranges::equal(digest_of(bytes.first(bytes.size() - digest_bytes), of_those_before),
                             bytes.last(digest_bytes));
 }
 
@@ -33,6 +33,8 @@ Buffers Inbox::room() {
 void Inbox::note_received(size_t bytes) {
   if (diverted_bytes_left_) {
     const size_t diverted = std::min(bytes, *diverted_bytes_left_);
+    auto add = [this](std::span<uint8_t> piece) { of_diverted_ = digest_of(piece, of_diverted_); };
+    if (digests_.data) for_each_piece(destination_.front(), 0, diverted, add);
     destination_.remove(diverted);
     *diverted_bytes_left_ -= diverted;
     bytes -= diverted;
@@ -67,16 +69,17 @@ Result<std::optional<Pdu>> Inbox::take_pdu() {
   const size_t buffered = diverted_bytes_left_ ? 0 : length;
   const size_t body = buffered + -length % 4 + (has_digest ? digest_bytes : 0);
   if (bytes.size() < head + body) return std::nullopt;
-  if (has_digest && !ends_with_its_digest(bytes.subspan(head, body))) {
+  if (has_digest && !ends_with_its_digest(bytes.subspan(head, body), of_diverted_)) {
     return fail(Code::io, "data was damaged on its way; check the network");
   }
   begin_ += head + body;
   diverted_bytes_left_.reset();
+  of_diverted_ = {};
   return Pdu{header, bytes.subspan(head, buffered)};
 }
 
 std::optional<Header> Inbox::divertible() const {
-  if (diverted_bytes_left_ || digests_.data || contents().size() < header_bytes) return {};
+  if (diverted_bytes_left_ || contents().size() < header_bytes) return {};
   const Header header = next_header();
   const size_t head = head_bytes(header), present = contents().size();
   if (present < head || present + least_diverted_bytes > head + header.data_bytes()) return {};
@@ -88,6 +91,7 @@ void Inbox::divert(Buffers buffers, uint64_t offset) {
   const Header header = next_header();
   const auto early = contents().subspan(head_bytes(header));
   copy_into(buffers, offset, early);
+  if (digests_.data) of_diverted_ = digest_of(early);
   diverted_bytes_left_ = header.data_bytes() - early.size();
   destination_.add(buffers, offset + early.size(), *diverted_bytes_left_);
   end_ -= early.size();

@@ -2,7 +2,8 @@
 // buffer. The data of a large one can be diverted, and then goes straight to its reader's memory.
 //
 // Invariants:
-// - A header or data that has a digest is shown to the caller only once that has been checked.
+// - A PDU is shown to the caller only once its digests have been checked. Diverted data is in its
+//   reader's memory before that, so a read that fails may leave anything there.
 // - The caller takes every whole PDU before it asks for room again.
 #pragma once
 
@@ -43,6 +44,7 @@ class Inbox {
 
   // The next PDU's data does not pass through the buffer. So much of it is still to come.
   std::optional<size_t> diverted_bytes_left_;
+  Digest of_diverted_{};  // of what has come
   Pieces destination_;
   std::vector<iovec> room_;
 };

@@ -323,6 +323,25 @@ TEST(Initiator, AWrongDigestEndsTheSession) {
   }
 }
 
+TEST(Initiator, DataThatGoesStraightToItsReaderIsCheckedToo) {
+  constexpr size_t length = 64 * KiB, first_part = KiB;
+  for (const size_t flipped : {SIZE_MAX, size_t(100), 40 * KiB, header_bytes + length + 1}) {
+    ScriptedWire wire({{.data = true}});
+    Transfer read(Transfer::in, 0, length, 333);
+    wire.send(read);
+    const Bytes data(length, 0x5A);
+    Bytes bytes = wire.framed(wire.data_in(read, 0, 0), data);
+    const Digest digest = digest_of(data);
+    bytes.insert(bytes.end(), digest.begin(), digest.end());
+    if (flipped != SIZE_MAX) bytes.at(flipped) ^= 1;
+    ASSERT_TRUE(wire.give_input(std::span(bytes).first(first_part)));
+    EXPECT_EQ(read.data.front(), 0x5A);
+    EXPECT_EQ(wire.give_input(std::span(bytes).subspan(first_part)).has_value(),
+              flipped == SIZE_MAX);
+    EXPECT_EQ(read.call.moved, flipped == SIZE_MAX ? length : 0);
+  }
+}
+
 TEST(Initiator, AHeartbeatIsFirstThroughAClosedWindow) {
   ScriptedWire wire({}, 1);
   Transfer first(Transfer::in, 0, KiB), second(Transfer::in, 0, KiB);

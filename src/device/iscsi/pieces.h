@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstring>
 #include <vector>
 
 #include "base/assert.h"
@@ -26,7 +27,7 @@ void for_each_piece(Buffers buffers, uint64_t offset, uint64_t length, Visit vis
 
 inline void copy_into(Buffers buffers, uint64_t offset, std::span<const uint8_t> from) {
   for_each_piece(buffers, offset, from.size(), [&](std::span<uint8_t> piece) {
-    std::ranges::copy(from.first(piece.size()), piece.begin());
+    std::memcpy(piece.data(), from.data(), piece.size());  // ranges::copy would be a loop
     from = from.subspan(piece.size());
   });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "device/scsi/scsi.h"
 
@@ -63,6 +64,8 @@ std::optional<SessionLoan::Sending> SessionLoan::begin(const Command& command,
   if (data.size() > IOV_MAX || !takes(bytes, is_write)) return std::nullopt;
   if (writes && writes != terms_->writes) return std::nullopt;
   ++outstanding_by_tick_[tick_];
+  note_use(this, &window_, &*outstanding_by_tick_.begin());
+  note_virtual_use(terms_->shared.get());
   ++outstanding_;
   outstanding_bytes_ += bytes;
   return Sending{loan_, tick_, bytes, terms_->session, terms_->shared};
