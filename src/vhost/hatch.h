@@ -60,9 +60,12 @@ class alignas(64) SleepFlag {
   }
   // After the work has been published, and perhaps before that too. `bell` is the eventfd on which
   // the owner sleeps.
-  void wake(const Descriptor& bell) {
+  // Returns whether it had to ring that.
+  bool wake(const Descriptor& bell) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (is_raised_.load(std::memory_order_relaxed) && is_raised_.exchange(false)) bell.signal();
+    const bool rings = is_raised_.load(std::memory_order_relaxed) && is_raised_.exchange(false);
+    if (rings) bell.signal();
+    return rings;
   }
 
  private:
@@ -121,7 +124,8 @@ struct Hatch {
   };
   struct Head {
     SleepFlag proxy_sleeps;
-    std::atomic<bool> is_an_order_near;  // a hint, which the proxy lowers
+    // A hint, which the proxy clears: one more than the processor on which an order is being made.
+    std::atomic<int> order_is_near_on;
     // The daemon writes these.
     std::atomic<uint64_t> disk_size;
     std::atomic<uint32_t> stage_pages;  // it only grows

@@ -1,11 +1,15 @@
 #include "vhost/ring_pump.h"
 
+#include <sched.h>
+
 #include <algorithm>
+#include <thread>
 
 namespace atsfs::vhost {
 namespace {
 
 constexpr uint32_t most_taken_in_a_row = 16;
+constexpr Duration patience_with_an_order = 60us;
 constexpr size_t most_kept_pieces = 256;  // of a chain that waits to be used again
 
 unsigned __int128 first_pages(uint64_t count) {
@@ -34,11 +38,21 @@ void RingPump::look_at(Port& port) {
   if (!std::exchange(port.is_active, true)) active_.push_back(&port);
 }
 
-// Kicks that bring nothing must not keep a worker awake.
 void RingPump::announce_an_offer(Port& port) {
-  if (!is_open(port) || !std::exchange(port.has_offered_since_announcing, false)) return;
+  if (!is_open(port)) return;
   Outlet& outlet = outlet_of(port);
-  outlet.channel.thread_sleeps.wake(outlet.bell);
+  if (outlet.early_bell.is_worth_ringing())
+    outlet.early_bell.note_rung(outlet.channel.thread_sleeps.wake(outlet.bell));
+}
+
+void RingPump::await_an_announced_order() {
+  std::atomic<int>& hint = hatch_.head.order_is_near_on;
+  if (hint.load(std::memory_order_relaxed) == 0) return;
+  const auto until = std::chrono::steady_clock::now() + patience_with_an_order;
+  for (int processor; (processor = hint) != 0 && std::chrono::steady_clock::now() < until; work()) {
+    if (processor == sched_getcpu() + 1) std::this_thread::yield();
+  }
+  hint = 0;
 }
 
 void RingPump::forget(Port& port) {
@@ -90,7 +104,7 @@ bool RingPump::take_requests(Port& port) {
     if (!is_taken) note_breakage(port, is_taken.error());
     if (!is_taken.value_or(false)) break;
   }
-  if (count > 0) outlet.channel.thread_sleeps.wake(outlet.bell);
+  if (count > 0) outlet.early_bell.note_work(outlet.channel.thread_sleeps.wake(outlet.bell));
   return count > 0;
 }
 
@@ -126,7 +140,6 @@ Result<bool> RingPump::take_one(Port& port, Outlet& outlet) {
   if (offer.is_staged() && !request.fills_data() && !copy(taken, 0, hatch_.staged(offer)))
     offer.kind = BlockRequest::Kind::malformed;
   outlet.channel.offers.push(offer);
-  port.has_offered_since_announcing = true;
   return true;
 }
 
@@ -157,7 +170,6 @@ bool RingPump::obey_orders() {
     const uint32_t end = orders.pushed();
     if (orders.popped() == end) continue;
     has_obeyed = true;
-    if (expects_an_order()) expect_no_order();
     for (uint32_t next = orders.popped(); next != end;) {
       const Order order = orders.at(next);
       obey(*outlet, order);
@@ -171,6 +183,7 @@ bool RingPump::obey_orders() {
     if (outlet->channel.has_late_orders) outlet->channel.thread_sleeps.wake(outlet->bell);
   }
   send_interrupts();
+  if (has_obeyed && hatch_.head.order_is_near_on != 0) hatch_.head.order_is_near_on = 0;
   return has_obeyed;
 }
 

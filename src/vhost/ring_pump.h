@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "vhost/early_bell.h"
 #include "vhost/hatch.h"
 
 namespace atsfs::vhost {
@@ -22,7 +23,6 @@ struct Port {
   uint32_t running = 0, running_repeats = 0;
   bool is_broken = false, is_marked_running = false, has_offered_here = false;
   bool is_active = false, has_new_answers = false;
-  bool has_offered_since_announcing = false;
 };
 
 class RingPump {
@@ -43,11 +43,8 @@ class RingPump {
   // Asks for kicks and for the bell. False if there is work after all.
   bool prepare_to_sleep();
   void note_waking() { hatch_.head.proxy_sleeps.lower(); }
-  // A thread has said that it is about to give an order, and no order has been obeyed since.
-  bool expects_an_order() const {
-    return hatch_.head.is_an_order_near.load(std::memory_order_relaxed);
-  }
-  void expect_no_order() { hatch_.head.is_an_order_near.store(false, std::memory_order_relaxed); }
+  // If a thread has said that it is about to give an order, waits for that, but not for long.
+  void await_an_announced_order();
   uint32_t running() const { return taken_ - ended_; }
   uint32_t ended() const { return ended_; }  // it wraps
 
@@ -63,6 +60,7 @@ class RingPump {
     Descriptor bell;
     std::deque<Taken> taken;  // by number
     std::vector<uint32_t> free_numbers;
+    EarlyBell early_bell;
   };
   using Pages = unsigned __int128;  // a bit for each of the stage
   static_assert(8 * sizeof(Pages) == Hatch::most_stage_pages);

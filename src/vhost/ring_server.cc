@@ -12,8 +12,6 @@ namespace {
 // The names of events. A kick has the index of its ring.
 constexpr uint32_t the_bell = max_queues, a_call = max_queues + 1;
 
-Instant now() { return Instant(std::chrono::steady_clock::now().time_since_epoch()); }
-
 // A full counter has been signalled already, and a write to it would block.
 void interrupt_unasked(const Port& port) {
   if (port.call && !port.call.is_full()) port.call.signal();
@@ -169,23 +167,14 @@ bool RingServer::take_events(int timeout_ms) {
   return is_called;
 }
 
-// On an array whose replies to a first write come far apart, the wait is in vain.
-void RingServer::await_the_announced_order() {
-  constexpr Duration patience = 60us;
-  for (const Instant until = now() + patience; pump_.expects_an_order() && now() < until;) {
-    std::this_thread::yield();  // the worker may need this core
-    pump_.work();
-  }
-  pump_.expect_no_order();
-}
-
 void RingServer::pump_until_called() {
   for (bool is_called = false; !is_called;) {
     const bool has_worked = pump_.work();
-    if (pump_.expects_an_order()) await_the_announced_order();
+    pump_.await_an_announced_order();
     bool polls = false;
     if (pump_.running() >= ProxyPolling::least_depth) {
-      polls = polling_.goes_on(now(), has_worked, pump_.ended());
+      const Instant now(std::chrono::steady_clock::now().time_since_epoch());
+      polls = polling_.goes_on(now, has_worked, pump_.ended());
     } else {
       polling_.note_stop();
     }

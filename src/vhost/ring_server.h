@@ -29,7 +29,6 @@ class RingServer {
  private:
   Port& port(uint32_t index);
   Status watch(int descriptor, uint32_t name, uint32_t mode);
-  void await_the_announced_order();
   bool take_events(int timeout_ms);
   Status open_channel(ThreadId thread, std::span<const Descriptor> bells);
   Status set_kick(Port& port, const Descriptor& kick);

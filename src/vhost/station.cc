@@ -1,5 +1,6 @@
 #include "vhost/station.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 
 #include "base/hooks.h"
@@ -343,9 +344,10 @@ Task<bool> Station::have_copied(Order order) {
 
 // The proxy takes longer to wake than this thread takes over the replies of a lone request.
 void Station::announce_an_order() {
-  reached("order_was_announced");
-  hatch_.head.is_an_order_near.store(true, std::memory_order_relaxed);
-  hatch_.head.proxy_sleeps.wake(device_.rings.bell());
+  if (early_bell_.is_worth_ringing()) {
+    hatch_.head.order_is_near_on.store(sched_getcpu() + 1, std::memory_order_relaxed);
+    early_bell_.note_rung(hatch_.head.proxy_sleeps.wake(device_.rings.bell()));
+  }
   footprint_.prefetch();
 }
 
@@ -355,7 +357,7 @@ void Station::ring_proxy() {
 
 void Station::flush() {
   is_flush_due_ = false;
-  hatch_.head.proxy_sleeps.wake(device_.rings.bell());
+  early_bell_.note_work(hatch_.head.proxy_sleeps.wake(device_.rings.bell()));
 }
 
 // The last first, so that the ring gets them back in their order.

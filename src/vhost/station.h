@@ -12,6 +12,7 @@
 
 #include "base/footprint.h"
 #include "vhost/block_device.h"
+#include "vhost/early_bell.h"
 
 namespace atsfs::vhost {
 
@@ -100,6 +101,7 @@ class Station final : public EventLoop::Watcher, EventLoop::Poller {
   Signal copied_{loop_}, ended_{loop_};
   TaskGroup tasks_{loop_};
   std::array<uint16_t, max_queues> running_by_ring_{};
+  EarlyBell early_bell_;
   Footprint footprint_;
 };
 
