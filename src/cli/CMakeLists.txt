@@ -16,7 +16,7 @@ add_dependencies(atsfs atsfs_commit)
 set_property(SOURCE version.cc PROPERTY INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})
 
 # The data path's functions lie side by side: see journal/cold-wake.md. A name that has gone stale
-# costs a little speed and nothing else.
+# costs a little speed and nothing else. bench/hot_functions.py writes the list.
 set(hot_functions ${CMAKE_CURRENT_SOURCE_DIR}/hot_functions.txt)
 target_link_options(atsfs PRIVATE LINKER:--symbol-ordering-file=${hot_functions}
                                   LINKER:--no-warn-symbol-ordering)
