@@ -38,7 +38,7 @@ struct Render {
   static Json of(Change change) {
     return pick({"map", "add_map_block", "revive", "discard", "free", "free_map_block", "resize",
                  "touch", "add_index_block", "free_index_block", "open", "own", "drop", "promise",
-                 "withdraw", "shed"},
+                 "withdraw", "shed", "open_packed"},
                 change);
   }
   static Json of(SnapshotState state) {
@@ -142,9 +142,28 @@ struct Render {
   static Json of(const ImageStatus& record) {
     return {FIELD(file), FIELD(traffic), FIELD(waited_seconds), FIELD(has_met_damage)};
   }
+  static Json of(const PathNote& record) {
+    return {FIELD(name), FIELD(is_avoided), FIELD(microseconds), FIELD(others_microseconds),
+            FIELD(busy), FIELD(failed)};
+  }
+  static Json of(const Diagnosis& record) {
+    return {FIELD(file),
+            FIELD(requests),
+            FIELD(milliseconds),
+            FIELD(limit_microseconds),
+            FIELD(share_microseconds),
+            FIELD(own_microseconds),
+            FIELD(array_microseconds),
+            FIELD(is_wait_whole),
+            FIELD(percent_at_limit),
+            FIELD(percent_held),
+            FIELD(worst_path)};
+  }
   static Json of(const StatusPage& record) {
-    return {FIELD(host),           FIELD(time),    FIELD(paths_down), FIELD(stopped_guests),
-            FIELD(waiting_images), FIELD(traffic), FIELD(images)};
+    return {
+        FIELD(host),           FIELD(time),    FIELD(paths_down), FIELD(stopped_guests),
+        FIELD(waiting_images), FIELD(traffic), FIELD(images),     FIELD(slow_array_milliseconds),
+        FIELD(diagnoses)};
   }
   static Json of(const FileCount& record) {
     return {
@@ -247,7 +266,8 @@ struct Render {
             FIELD(reserved_end),
             FIELD(shrinks),
             FIELD(past_requests),
-            FIELD(use_pages)};
+            FIELD(use_pages),
+            FIELD(packings)};
   }
   static Json of(const LeafPage& record) { return {FIELD(file), FIELD(entries)}; }
   static Json of(const PlaneHeader& record) {
@@ -256,7 +276,11 @@ struct Render {
   static Json of(const LeafUse& record) {
     return {FIELD(file), FIELD(last_version), FIELD(groups)};
   }
-  static Json of(const WideEntry& record) { return {FIELD(entry), FIELD(epoch), FIELD(mask)}; }
+  static Json of(const PackPlace& record) { return {FIELD(pack), FIELD(first)}; }
+  static Json of(const WideEntry& record) {
+    if (record.is_packed()) return {FIELD(packed), FIELD(epoch), FIELD(mask)};
+    return {FIELD(entry), FIELD(epoch), FIELD(mask)};
+  }
   static Json of(const WideLeaf& record) { return {FIELD(file), FIELD(entries)}; }
   static Json of(const SnapshotRow& record) {
     return {FIELD(epoch),   FIELD(size),    FIELD(time),  FIELD(identity),
