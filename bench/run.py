@@ -50,6 +50,7 @@ SCENARIOS = {
     "storm-99": (scenarios_growth.storm_99, FRONT_ENDS, LATENCIES),
     "storm-busy": (scenarios_growth.storm_busy, FRONT_ENDS, LATENCIES),
     "storm-cold": (scenarios_growth.storm_cold, FRONT_ENDS, LATENCIES),
+    "storm-unready": (scenarios_growth.storm_unready, FRONT_ENDS, LATENCIES),
     "storm-no-fua": (scenarios_growth.storm_no_fua, FRONT_ENDS, LATENCIES),
     "storm-volatile": (scenarios_growth.storm_volatile, FRONT_ENDS, LATENCIES),
     "storm-failing": (scenarios_growth.storm_failing, FRONT_ENDS, LATENCIES),

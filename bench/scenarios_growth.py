@@ -106,6 +106,11 @@ def storm_cold(contest):
     storm(contest, SERVERS, cold_maps=True)
 
 
+def storm_unready(contest):
+    """The storm with cold maps and no reserve, on a volume so full that a region lasts for ten writes."""
+    storm(contest, SERVERS, cold_maps=True, has_reserve=False, percent_full=99)
+
+
 def storm_volatile(contest):
     """The storm on an array with a volatile cache, where every fsync is a flush."""
     storm(contest, cache="volatile")

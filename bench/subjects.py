@@ -53,6 +53,7 @@ class Setting:
     cache: str = "protected"
     array_options: dict = field(default_factory=dict)
     sessions: int | None = None  # atsfs only: of each host, if not as many as by default
+    has_reserve: bool = True  # atsfs only
 
     @property
     def image_bytes(self):
@@ -267,7 +268,7 @@ class Atsfs(Subject):
                 latency=setting.latency,
                 cache=setting.cache,
                 format_options=options.format_option,
-                mount_options=options.mount_option,
+                mount_options=options.mount_option + ([] if setting.has_reserve else ["--zero-ahead=0"]),
                 san_options={"audit": "off", "polls": True, **setting.array_options},
                 bin_directory=self.programs,
                 sessions=None if self.name in options.older_programs else sessions,

@@ -94,8 +94,7 @@ std::optional<MapEntry> BlockMap::entry(ThreadId thread, LogicalBlock logical) {
   ATSFS_ASSERT(logical < logical_end);
   if (is_direct(logical)) return root_.entries[logical.value];
   const NarrowEntries* leaf = leaves_.find(thread, leaf_of(logical));
-  note_use(&commons_, &leaves_, &commons_.cache, leaf,
-           leaf ? &leaf->all[offset_in_leaf(logical)] : nullptr);
+  note_use(&commons_, &commons_.cache, leaf ? &leaf->all[offset_in_leaf(logical)] : nullptr);
   return leaf ? std::optional(leaf->all[offset_in_leaf(logical)]) : std::nullopt;
 }
 

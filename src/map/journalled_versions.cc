@@ -1,4 +1,5 @@
 // The steps of a JournalledMap for files that have snapshots.
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "map/origin.h"
 #include "map/snapshots.h"
@@ -55,6 +56,7 @@ std::optional<Location> JournalledMap::locate_in_versions(const Sight& sight, Th
   using enum Location::Kind;
   const std::optional<MapEntry> base = entry_with_unpublished(thread, logical);
   if (!base || !epochs().is_loaded()) return Location{needs_core};
+  note_use(&epochs(), &sight, &root().planes, origin_.get());
   // Every request comes here, so it makes no list. A read minds only versions with a page of its
   // own.
   const PageMask wanted = PageMask::of(pages);

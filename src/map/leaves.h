@@ -11,6 +11,7 @@
 #include <unordered_map>
 
 #include "base/brief_mutex.h"
+#include "base/footprint.h"
 #include "base/threads.h"
 #include "map/leaf_entries.h"
 #include "map/map_cache.h"
@@ -49,6 +50,7 @@ class Leaves final : LeafOwner {
     auto found = leaves_.find(index);
     if (found == leaves_.end()) return is_blank(index) ? &no_entries : nullptr;
     Leaf& leaf = found->second;
+    note_use(this, &*found, &leaf.in_line);
     // The cache's line is the core's, so a worker only marks the leaf.
     if (thread != the_core) {
       if (!leaf.was_used_by_a_worker) leaf.was_used_by_a_worker = true;  // workers share its line

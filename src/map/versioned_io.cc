@@ -1,5 +1,6 @@
 #include "map/versioned_io.h"
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "map/content.h"
 #include "map/origin.h"
@@ -130,6 +131,7 @@ Buffers VersionedIo::promise(Reservation reservation, uint64_t offset, Buffers f
   reserved.copy = std::make_unique_for_overwrite<uint8_t[]>(length);
   const std::span copy(reserved.copy.get(), length);
   gather(from, copy);
+  note_use(this, &reserved, copy.data());
   reserved.data = as_iovec(copy);
   reserved.promise = promise_of(
       own, copy.subspan(runs[0].first * page_bytes - offset % block_bytes, promised_bytes(own)));

@@ -1,5 +1,6 @@
 #include "space/dirty_stock.h"
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 
 namespace atsfs {
@@ -22,6 +23,7 @@ DirtyStock::DirtyStock(HostSession& session, Registry& registry, Heartbeat& hear
 uint64_t DirtyStock::blocks() const {
   uint64_t total = 0;
   for (const auto& [index, region] : regions_.all()) {
+    note_use(&index, &region->stays_dirty);
     if (region->is_owned() && region->stays_dirty) total += region->idle_dirty_blocks();
   }
   return total;
