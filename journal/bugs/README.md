@@ -684,3 +684,5 @@ Below, each is in one family, and the largest family comes first. The families a
 - [Timed fencing let stock LIO pass, and corrupt the volume](timed-fencing-on-lio.md)
 - [Six habits of other arrays stopped the first day](first-day-on-an-array.md)
 - [Three groups of benchmarks drew no plot](three-benchmarks-drew-nothing.md)
+- [With timed fencing, a worker sent the core's large writes](timed-fencing-on-a-worker.md)
+- [A second thread read on after a damaged PDU](reading-on-after-a-damaged-pdu.md)

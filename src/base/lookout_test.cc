@@ -78,6 +78,20 @@ TEST(Lookout, AWorkerPollsUnderLoadAndStopsSoonAfter) {
   EXPECT_FALSE(lookout.may_be_under_load());
 }
 
+TEST(Lookout, RequestsThatNeedTheCoreCountThreefold) {
+  for (const auto& [interval, polls] : {std::pair(60us, true), std::pair(100us, false)}) {
+    Lookout worker;
+    worker.poll_under_load();
+    Instant now;
+    for (int request = 0; request < 200; ++request) {
+      worker.note_request(now += interval);
+      worker.note_errands(1);
+      worker.note_answer(now);
+    }
+    EXPECT_EQ(worker.polls_at(now), polls);
+  }
+}
+
 TEST(Lookout, NeitherTheCoreNorAWorkerWithADeepButSlowQueuePolls) {
   Lookout core, worker;
   worker.poll_under_load();

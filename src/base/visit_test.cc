@@ -76,16 +76,14 @@ TEST(Visit, IsNotMadeByABusyWorker) {
   core.stop();
 }
 
-TEST(Visit, IsMadeByAWorkerUnderLoad) {
+TEST(Visit, IsNotMadeByAWorkerUnderLoad) {
   Core core;
   EventLoop here;
   here.lookout().poll_under_load();
   for (const Instant far = here.now() + 1h; !here.lookout().may_be_under_load();)
     here.lookout().note_request(far);
-  ASSERT_TRUE(here.lookout().is_busy());
-  const uint64_t steps = here.run(make_visits(core, here, 50));
+  EXPECT_EQ(here.run(count_visits(core, here)), 0);
   core.stop();
-  EXPECT_EQ(core.steps, core.own_steps + steps);
 }
 
 // The loops stay awake for a moment after each crossing, so arrivals meet them in every state.

@@ -43,9 +43,12 @@ SessionLoan& WorkerChannel::choose() {
 }
 
 void WorkerChannel::start(Transfer& transfer) {
-  constexpr uint32_t crowd = 16;
+  constexpr uint64_t crowd = 16, bytes_of_a_command = 256 * KiB;
   SessionLoan& loan = choose();
-  if (core_ && loan.load() >= crowd && loan.takes(0, false) && worker_.now() >= next_report_)
+  // A large command counts for several, since the array's thread for a session copies all its data.
+  const uint64_t weight = 1 + total_bytes(transfer.data) / bytes_of_a_command;
+  if (core_ && loan.load() * weight >= crowd && loan.takes(0, false) &&
+      worker_.now() >= next_report_)
     return void(report_and_start(transfer));
   const SessionLoan::Sender sender{worker_, transfer.is_done, transfer.waiter};
   if (!transfer.is_write) return loan.start(sender, scsi::read(transfer.first, transfer.data));
