@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "vhost/early_bell.h"
 #include "vhost/hatch.h"
 
 namespace atsfs::vhost {
@@ -31,6 +32,8 @@ class RingPump {
   void open_channel(ThreadId thread, Descriptor bell);
   // After a kick, and after any change that may have opened it.
   void look_at(Port& port);
+  // After a kick, so that the thread wakes while the request is being taken.
+  void announce_an_offer(Port& port);
   // Before its ring goes.
   void forget(Port& port);
 
@@ -40,6 +43,8 @@ class RingPump {
   // Asks for kicks and for the bell. False if there is work after all.
   bool prepare_to_sleep();
   void note_waking() { hatch_.head.proxy_sleeps.lower(); }
+  // If a thread has said that it is about to give an order, waits for that, but not for long.
+  void await_an_announced_order();
   uint32_t running() const { return taken_ - ended_; }
   uint32_t ended() const { return ended_; }  // it wraps
 
@@ -55,6 +60,7 @@ class RingPump {
     Descriptor bell;
     std::deque<Taken> taken;  // by number
     std::vector<uint32_t> free_numbers;
+    EarlyBell early_bell;
   };
   using Pages = unsigned __int128;  // a bit for each of the stage
   static_assert(8 * sizeof(Pages) == Hatch::most_stage_pages);
