@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.append(str(ROOT / "tools"))
 
 import report
+import scenarios_backup_night
 import scenarios_backups
 import scenarios_bad_days
 import scenarios_clones
@@ -50,6 +51,7 @@ SCENARIOS = {
     "storm-99": (scenarios_growth.storm_99, FRONT_ENDS, LATENCIES),
     "storm-busy": (scenarios_growth.storm_busy, FRONT_ENDS, LATENCIES),
     "storm-cold": (scenarios_growth.storm_cold, FRONT_ENDS, LATENCIES),
+    "storm-unready": (scenarios_growth.storm_unready, FRONT_ENDS, LATENCIES),
     "storm-no-fua": (scenarios_growth.storm_no_fua, FRONT_ENDS, LATENCIES),
     "storm-volatile": (scenarios_growth.storm_volatile, FRONT_ENDS, LATENCIES),
     "storm-failing": (scenarios_growth.storm_failing, FRONT_ENDS, LATENCIES),
@@ -100,6 +102,8 @@ SCENARIOS = {
     "night": (scenarios_snapshots.night, FRONT_ENDS, LATENCIES),
     "volume-fills": (scenarios_snapshots.volume_fills, ["fuse"], LATENCIES),
     "send": (scenarios_backups.send, ["fuse"], LATENCIES),
+    "backup-night": (scenarios_backup_night.to_a_directory, ["fuse"], LATENCIES),
+    "backup-to-volume": (scenarios_backup_night.to_another_volume, ["fuse"], LATENCIES),
     "deletion": (scenarios_snapshot_costs.deletion, ["fuse"], LATENCIES),
     "large-week": (scenarios_snapshot_costs.large_week, ["fuse"], LATENCIES),
     "clone-streams": (scenarios_snapshot_costs.clone_streams, ["fuse"], ["200us"]),

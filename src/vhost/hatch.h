@@ -58,10 +58,14 @@ class alignas(64) SleepFlag {
     if (is_raised_.load(std::memory_order_relaxed))
       is_raised_.store(false, std::memory_order_relaxed);
   }
-  // After the work has been published. `bell` is the eventfd on which the owner sleeps.
-  void wake(const Descriptor& bell) {
+  // After the work has been published, and perhaps before that too. `bell` is the eventfd on which
+  // the owner sleeps.
+  // Returns whether it had to ring that.
+  bool wake(const Descriptor& bell) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (is_raised_.load(std::memory_order_relaxed) && is_raised_.exchange(false)) bell.signal();
+    const bool rings = is_raised_.load(std::memory_order_relaxed) && is_raised_.exchange(false);
+    if (rings) bell.signal();
+    return rings;
   }
 
  private:
@@ -120,6 +124,8 @@ struct Hatch {
   };
   struct Head {
     SleepFlag proxy_sleeps;
+    // A hint, which the proxy clears: one more than the processor on which an order is being made.
+    std::atomic<int> order_is_near_on;
     // The daemon writes these.
     std::atomic<uint64_t> disk_size;
     std::atomic<uint32_t> stage_pages;  // it only grows

@@ -1,5 +1,6 @@
 """`atsfs why` from another host, the warning of a slow array, the metrics behind them, and the log of deletions."""
 
+import contextlib
 import os
 import re
 
@@ -15,8 +16,8 @@ pytestmark = pytest.mark.timeout(300)
 
 
 @pytest.fixture
-def lab(make_lab):
-    options = {"portals": 2, "link_rate": "60M"}
+def lab(make_lab, request):
+    options = getattr(request, "param", {"portals": 2})
     lab = make_lab(hosts=2, san_options=options, mount_options=["--metrics", "127.0.0.1:0"], **QUICK_BEATS)
     (lab.hosts[0].mount / "web").write_bytes(b"".join(map(content, range(PIECES))))
     return lab
@@ -62,6 +63,37 @@ def test_a_slow_array_is_named_and_status_warns_of_it(lab):
     wait_until_gone(lab, "array_slow")
 
 
+def test_slow_writes_are_the_arrays_fault_and_no_paths(lab):
+    here, there = lab.hosts
+    (here.mount / "cold").write_bytes(content(0))
+    with Mounted(lab, here.mount / "web") as fast, Mounted(lab, here.mount / "cold") as cold, reading(fast):
+        with repeating([lambda: cold.perform(relay.WRITE, 0, data=bytes(4 * KiB))]):
+            lab.san.fault("slow", delay="40ms", op="write")
+            finding = wait_for_finding(lab, there, "cold", lambda found: found["latency_seconds"]["array"] >= 0.04)
+            assert finding["cause"] == "array"
+
+
+def test_a_hung_read_and_failing_ones_are_named(lab):
+    here, there = lab.hosts
+    with Mounted(lab, here.mount / "web") as disk:
+        disk.perform(relay.WRITE, 0, data=content(0)[: 20 * KiB])
+        lab.san.status()  # which writes the audit log
+        writes = [event["ranges"][0] for event in lab.san.audit() if event.get("op") == "write"]
+        sectors = [f"{first}+{count}" for first, count in writes if count == 40][-1]
+
+        def read():
+            with contextlib.suppress(OSError):
+                disk.perform(relay.READ, 0, 4 * KiB)
+
+        with repeating([read]):
+            for kind, cause in {"medium-error": "errors", "stall": "stall"}.items():
+                fault = lab.san.fault(kind, sectors=sectors)
+                try:
+                    wait_for_finding(lab, there, "web", lambda found, cause=cause: found["cause"] == cause)
+                finally:
+                    lab.san.clear(fault)
+
+
 def test_a_slow_path_and_its_errors_are_named(lab):
     here, there = lab.hosts
     portal = lab.san.listen[1]
@@ -78,6 +110,7 @@ def test_a_slow_path_and_its_errors_are_named(lab):
     assert re.search(rf'^atsfs_path_command_duration_seconds_count\{{.*{portal}.* [1-9]', metrics_of(here), re.M)
 
 
+@pytest.mark.parametrize("lab", [{"link_rate": "60M"}], indirect=True, ids=["slow_link"])
 def test_a_flood_is_told_of_its_share_and_its_victim_of_the_flood(lab):
     here, there = lab.hosts
     with Mounted(lab, here.mount / "web") as disk, quiet_guest(lab, there), flooding(disk):

@@ -1,6 +1,5 @@
 #include "cli/backup/group_backup.h"
 
-#include <fcntl.h>
 #include <fmt/chrono.h>
 
 #include "cli/named_bases.h"
@@ -14,14 +13,6 @@ constexpr size_t most_at_one_instant = 32;
 constexpr int most_readings = 20;
 
 using Snapshots = std::vector<ListedSnapshot>;
-
-// A snapshot that other images begin as.
-struct Origin {
-  SourceFile image;
-  ListedSnapshot snapshot;
-
-  OriginFacts facts() const { return {snapshot.id.identity.value, image.place}; }
-};
 
 struct Member {
   const OpenDisk& disk;
@@ -53,15 +44,15 @@ class GroupBackup {
   Result<GroupResult> run() {
     for (const OpenDisk& disk : order_.disks) TRY(prepare(members_.emplace_back(disk)));
     Status status = take_snapshots();
-    std::vector<std::string> arrived;
+    std::map<std::string, uint64_t> arrived;
     for (const bool is_taken = status.has_value(); Member & member : members_) {
       const Status sent = is_taken ? send(member) : status;
       if (status) status = sent;
       member.has_arrived = sent.has_value();
-      if (sent) arrived.push_back(member.disk.identity);
+      if (sent) arrived[member.disk.identity] = member.backup.identity;
     }
     if (!arrived.empty()) {
-      const auto problems = destination_.commit(arrived, order_.job.keep);
+      const auto problems = destination_.commit(arrived, order_.job.id, order_.job.keep);
       if (problems) std::ranges::copy(*problems, std::back_inserter(result_.warnings));
       if (status && !problems) status = fail(problems.error());
     }
@@ -88,9 +79,18 @@ class GroupBackup {
   // The base is the newest snapshot that both sides have.
   Status prepare(Member& member) {
     const OpenDisk& disk = member.disk;
-    ASSIGN(const DiskRecord record, destination_.describe(disk.identity));
+    ASSIGN(DiskRecord record, destination_.describe(disk.identity));
+    // A new rule may be what makes room for this backup.
+    if (const std::string& keep = order_.job.keep;
+        !record.backups.empty() && !keep.empty() && keep != record.rules[order_.job.id]) {
+      TRY(destination_.commit({{disk.identity, record.newest()}}, order_.job.id, keep));
+      ASSIGN(record, destination_.describe(disk.identity));
+    }
+    member.backup.follows = record.newest();
     ASSIGN(member.before, disk.source.snapshots());
-    member.is_small = disk.identity.contains("-at-");
+    member.is_small = is_of_a_small_file(disk.identity);
+    if (!member.is_small && record.backups.empty())
+      TRY(keep_disk_identity(*disk.source.volume, disk.file.number(), disk.identity));
     member.is_new = record.backups.empty();
     for (const ListedSnapshot& snapshot : member.before) {
       const Backup* const copy = record.find(snapshot.id.identity.value);
@@ -109,6 +109,7 @@ class GroupBackup {
     const SourceFile& source = member.disk.source;
     Backup& backup = member.backup;
     backup.volume = source.volume->id;
+    backup.job = order_.job.id;
     backup.hour = order_.job.round.hour;
     ASSIGN(backup.file, facts_of(*source.volume, source.place, member.disk.file.number()));
     for (const OpenDisk& fellow : order_.disks) backup.together.push_back(fellow.identity);
@@ -118,16 +119,35 @@ class GroupBackup {
   }
 
   // Where a file has changed meanwhile, no time of its own stands for the snapshot's content.
-  Status describe_again(Member& member) const {
+  Status describe_again(Member& member) {
     const SourceFile& source = member.disk.source;
     ASSIGN(const FileFacts now, facts_of(*source.volume, source.place, member.disk.file.number()));
     if (now.modified != member.backup.file.modified) member.backup.file.modified = result_.time;
-    ASSIGN(const auto bases, named_bases(source.path()));
+    return describe_backing_files(member);
+  }
+
+  // Each is backed up by itself, if it is in the job's directory.
+  Status describe_backing_files(Member& member) {
+    const SourceFile& source = member.disk.source;
+    ASSIGN(std::vector<NamedBase> bases, named_bases(source.path()));
+    if (const fs::path last = bases.empty() ? source.path() : bases.back().path;
+        last.extension() != ".raw") {
+      ASSIGN(const std::string name, read_name_of_base(last));
+      if (!name.empty()) bases.push_back({last.parent_path() / name, 0, name});
+    }
     for (const NamedBase& base : bases) {
-      const FileDescriptor file(open(base.path.c_str(), O_RDONLY | O_CLOEXEC));
-      if (!file) return fail_with_errno(Code::stale, "cannot open {}", base.path.string());
-      ASSIGN(member.backup.backing_files.emplace_back(),
-             facts_of(*source.volume, source.volume->place_of(base.path), file.number()));
+      struct stat status{};
+      if (stat(base.path.c_str(), &status) == 0) {
+        member.backup.backing_files.push_back({.path = base.name,
+                                               .size = uint64_t(status.st_size),
+                                               .modified = time_of_change(status)});
+      }
+      const bool is_backed_up = base.inode != 0 && !SnapshotId::is_inode_number(base.inode) &&
+                                source.volume->id == order_.volume.id &&
+                                is_within(source.volume->place_of(base.path), order_.job.place);
+      if (!is_backed_up)
+        result_.warnings.push_back(
+            fmt::format("its backing file {} is not in this job's backups", base.path.string()));
     }
     return ok();
   }
@@ -201,16 +221,8 @@ class GroupBackup {
     return ok();
   }
 
-  // Nothing if it is no clone, or its origin has been deleted.
   Result<std::optional<Origin>> origin_of(const SourceFile& file) const {
-    const SourceFile* const image =
-        order_.grouping.surveys.at(file.volume->id)->find(file.origin.file);
-    if (!image) return std::nullopt;
-    ASSIGN(const Snapshots snapshots, image->snapshots());
-    for (const ListedSnapshot& snapshot : snapshots) {
-      if (snapshot.id.epoch == file.origin.epoch) return Origin{*image, snapshot};
-    }
-    return std::nullopt;
+    return order_.grouping.surveys.at(file.volume->id)->origin_of(file);
   }
 
   // A template shares its content with its clones, so it is sent as if it were one of them.
@@ -232,8 +244,9 @@ class GroupBackup {
       stream->header.is_of_a_clone = true;
       return stream;
     };
-    return destination_.put(disk, backup, origin ? origin->facts() : OriginFacts(), open,
-                            order_.count_bytes);
+    OriginFacts facts = origin ? origin->facts() : OriginFacts();
+    facts.is_its_own = origin && origin->snapshot.id.file == snapshot.id.file;
+    return destination_.put(disk, backup, facts, open, order_.count_bytes);
   }
 
   Status send_origin(const Origin& origin) {
