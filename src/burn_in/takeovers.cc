@@ -7,9 +7,8 @@ namespace {
 // One page for each lane, so that all of them are being written at any moment.
 constexpr Shape contested{.pages = StampedImage::lanes, .in_each_block = 8};
 constexpr Duration time_for_late_writes = 300ms, length_of_a_watch = 5min;
-// A login ends what the old sessions have on its way, so the victim is in no hurry. As it tried to
-// come back it may have registered once more, and that key stays for two graces.
-constexpr Duration shortest_absence = 1s, longest_absence = 5s;
+// A login ends what the old sessions have on its way, so the victim is in no hurry.
+constexpr Duration shortest_absence = 1s, longest_absence = 1min;
 constexpr Duration allowance_for_a_reclaim = 1min, gap_between_looks = 50ms;
 
 Task<Status> keep_writing(StampedImage* image, Handle* handle, uint64_t page) {
@@ -78,6 +77,8 @@ Task<Status> Eviction::suffer() {
   CO_ASSIGN(StampedImage image, co_await rig_.create(contested));
   CO_TRY(co_await rig_.write_all(image, 1));
   const Life life = rig_.member.life();
+  // Or it would register again, to ask whether it was only suspended, and so have a key for long.
+  life.device->outlive_the_keys({});
   rig_.member.expect_a_takeover({shortest_absence, longest_absence, rig_.canary()});
   TaskGroup writing(rig_.loop);
   const FileWork work = std::bind_front(&Eviction::write_until_fenced, this, &image);

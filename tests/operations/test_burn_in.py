@@ -89,6 +89,7 @@ def test_a_sound_array_passes_and_the_report_names_nothing(cast, tmp_path, make_
     run = BurnIn(cast, tmp_path, ",".join(san.urls), hosts=3,
                  options=["--json", "--report", f"{tmp_path}/{{host}}.json"])
     report = run.passes()
+    assert report["promises"][2]["checks"]["fenced_write"]["times"] >= 3 * 16
     assert report["rounds"] >= 3 and report["longest_reclaim_seconds"] > 0
     assert json.loads((tmp_path / "kvm1.json").read_text()) == report
     assert not re.search(r"kvm|iqn|127\.0|/tmp", json.dumps(report))
