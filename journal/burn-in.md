@@ -46,6 +46,7 @@ The first run failed a sound array as rolled back. Each life of a host that has 
 - **A sound array failed through a power cut.** The Device takes a compare-and-write on a sector that is no record for its own host's data, and so a peer's later win looked like a rollback.
   Each win is now followed at once by one that must lose, which ends it as a witness, and tests the compare as well.
 - **With ten hosts, evictions took 35 s.** A victim with a default name registers again to ask whether it was only suspended, and that key can outlast its takeover. The stubborn write waited for it to be swept. To skip it then left nine hosts of ten untested, so a victim now does not ask.
+- **A host could wait for ever to meet.** On an array whose compare-and-write is not atomic, two hosts that started together won one slot. One failed, and the other had no limit. Now it has the patience of any step.
 - **Each eviction's reset counted as an outage** of 50 ms, which hid the remark that no path had failed. An outage now lasts at least a second.
 
 A reviewer got a false pass in two ways. An interrupt in the first round passed, with one host evicted; now each must have been. And a port that the array does not prefer carries nothing, so it could lie;

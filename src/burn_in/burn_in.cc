@@ -121,7 +121,7 @@ class Run {
     Instant stepped = loop_.now(), told = loop_.now() - gap_between_lines + 2s;
     for (; !is_over_; co_await loop_.sleep(gap_between_ticks)) {
       const Instant now = loop_.now();
-      if (std::exchange(step, board_.step()) != board_.step() || log_.host() == 0) stepped = now;
+      if (std::exchange(step, board_.step()) != board_.step()) stepped = now;
       if (now > stepped + options_.patience + report_.stale_window)
         log_.halt(fmt::format("it came to a standstill while {}", activity_));
       if (log_.is_halted()) give_up_at_ = std::min(give_up_at_, now + wait_after_a_halt);

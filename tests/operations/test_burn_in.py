@@ -22,7 +22,8 @@ BEGUN = "Pull cables"
 class BurnIn:
     """One process for each host, which have the names kvm1, kvm2 and so on."""
 
-    def __init__(self, cast, directory, url, hosts=2, length="1s", started=None, options=("--json",)):
+    def __init__(self, cast, directory, url, hosts=2, length="1s", started=None, options=("--json",),
+                 one_by_one=False):
         self.logs = [directory / f"kvm{number + 1}.log" for number in range(started or hosts)]
         self.processes = []
         for log in self.logs:
@@ -34,6 +35,8 @@ class BurnIn:
             cast.callback(process.wait)
             cast.callback(process.kill)
             self.processes.append(process)
+            if one_by_one and len(self.processes) == 1:
+                wait_until(lambda log=log: "waiting for" in log.read_text(), "its post", 120)
 
     def wait_for(self, text, hosts=None):
         logs = [self.logs[host] for host in hosts or range(len(self.logs))]
@@ -188,7 +191,8 @@ def test_it_catches_a_compare_that_is_ignored(cast, tmp_path, make_san):
 def test_it_catches_compare_and_writes_that_are_not_atomic(cast, tmp_path, make_san):
     san = make_san(refusal_ends_atomicity=True, latency="100us-400us")
     san.fault("notice", op="compare_and_write", count=1)
-    assert "compare_and_write" in BurnIn(cast, tmp_path, san.url).failed_checks()
+    # Hosts that joined together could win one slot, and so never come to the race.
+    assert "compare_and_write" in BurnIn(cast, tmp_path, san.url, one_by_one=True).failed_checks()
 
 
 def test_what_was_not_exercised_does_not_pass(cast, tmp_path, make_san):
@@ -207,7 +211,7 @@ def test_nor_does_fencing_by_time(cast, tmp_path, make_san):
 @pytest.mark.campaign
 def test_a_run_that_loses_a_host_shows_nothing_and_the_next_begins_anew(cast, tmp_path, make_san):
     san = make_san()
-    run = BurnIn(cast, tmp_path, san.url, options=["--json", "--patience", "1s"])
+    run = BurnIn(cast, tmp_path, san.url, options=["--json", "--patience", "10s"])
     run.wait_for(BEGUN)
     run.processes[1].kill()
     report = run.report("not shown")
@@ -242,6 +246,11 @@ def test_a_host_that_is_alone_waits_and_says_so(cast, tmp_path, make_san):
     run.wait_for("waiting for 2 hosts")
     run.end_after_this_round()
     assert set(verdicts(run.report("not shown")).values()) == {"not shown"}
+
+
+def test_it_does_not_wait_for_ever(cast, tmp_path, make_san):
+    run = BurnIn(cast, tmp_path, make_san().url, started=1, options=["--json", "--patience", "1s"])
+    assert "standstill while meeting" in str(run.report("not shown")["remarks"])
 
 
 def test_a_volume_with_another_host_or_file_is_only_read(cast, tmp_path, make_san):
