@@ -113,6 +113,8 @@ def test_a_lun_that_shuts_us_out_is_not_called_blank(make_lab):
     name = "iqn.2027-01.com.example:ops"
     lab = make_lab(hosts=0, san_options={"reservations": "name"})
     lab.add_host(options=["--initiator-name", f"{name}:observer", "--sessions", "1"]).stop()
+    lab.san.options += [f"--admit={name}", f"--admit={name}:observer"]  # or a command would take its port's name
+    lab.san.restart()
     assert "keeps this initiator out" in refusal("hosts", lab.url, "--initiator-name", name)
 
 
