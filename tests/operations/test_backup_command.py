@@ -279,3 +279,69 @@ fi
     address = second.log_text().partition("metrics are at ")[2].split()[0]
     metrics = run("python3", "-c", f"import urllib.request as u; print(u.urlopen('{address}').read().decode())").stdout
     assert f'atsfs_backup_failed_files{{directory="{second.mount}",destination="{site.address[0]}"}} 0' in metrics
+
+
+def test_a_backup_that_is_delayed_cannot_prune_a_later_one(make_site, tmp_path):
+    """Without the claims, as after a fence."""
+    site, gate = make_site("plain through ssh"), tmp_path / "gate"
+    (note := site.source / "nvram").write_text("old")
+    site.run("--keep", "1")
+    ssh = Path(site.address[2])
+    hold_up = f"""read -r a; echo "$a"; read -r b; echo "$b"; read -r c; touch {gate}
+        while [ -e {gate} ]; do sleep 0.05; done; echo "$c"; exec cat"""
+    ssh.write_text(ssh.read_text().replace("shift\n", f"""shift
+[ -z "$DELAY" ] || {{ bash -c '{hold_up}' | {site.run_command()[0]} backup serve; exit; }}
+""").replace('echo "$', 'printf "%s\\n" "$'))
+    with subprocess.Popen(site.run_command("--parallel", "1"), env=os.environ | {"DELAY": "1"}) as late:
+        wait_until(gate.exists, "its put")
+        for claim in site.source.parent.glob(".backups/claims/*/*"):
+            claim.unlink()
+        note.write_text("new")
+        site.run()
+        ssh.write_text(ssh.read_text().replace("$DELAY", ""))
+        gate.unlink()
+    assert late.returncode == 0 and site.content_of(note) == b"new"
+
+
+def test_no_restore_falls_back_or_leaves_a_file_out_in_silence(make_site):
+    site = make_site()
+    image, other = image_in(site), image_in(site, "other.raw")
+    site.run()
+    before = set(site.destination.glob("data/*/*/*"))
+    write_at(image, 0, 4096, "second")
+    site.run()
+    (disk,) = {one["disk"] for one in site.list(image)}
+    (newest,) = set(site.destination.glob(f"data/*/{disk}/*")) - before
+    newest.unlink()
+    content, copy = image.read_bytes(), site.destination.with_name("copy")
+    assert "missing" in site.restore(image, "--force", code=1).stderr and image.read_bytes() == content
+    assert "web.raw" in site.restore(site.source, "--as", copy, code=1).stderr and os.listdir(copy) == [other.name]
+    next(site.destination.glob(f"records/*/{disk}.json")).unlink()
+    assert disk in site.restore(site.source, "--as", copy, code=1).stderr
+    site.verify(code=1)
+    assert site.overdue() == ["web.raw"]
+
+
+def test_a_job_prunes_only_by_the_rules_of_all_that_have_the_disk(make_site):
+    site = make_site()
+    (site.source / "acme").mkdir()
+    image, tenant = image_in(site, "acme/web.raw"), Site(site.source / "acme", site.destination)
+    for _ in range(3):
+        tenant.run("--keep", "4")
+    site.run("--keep", "1")
+    assert len(site.list()) == 4
+    backup("stop", tenant.source, "--to", *site.address)
+    os.truncate(image, 0)  # it stays the same disk
+    tenant.run()
+    assert len({one["disk"] for one in site.list()}) == 1 and len(site.list()) == 5
+
+
+def test_an_overlay_is_not_restored_to_where_its_header_leads_to_other_content(make_site):
+    site = make_site()
+    base, copy = image_in(site, "base.raw"), site.destination.with_name("copy")
+    for name, backing in (("absolute", base), ("relative", base.name)):
+        run("qemu-img", "create", "-q", "-f", "qcow2", "-F", "raw", "-b", backing, site.source / name)
+    site.run()
+    write_at(base, 0, 4096, "committed")
+    assert "absolute" in site.restore(site.source, "--as", copy, code=1).stderr
+    assert sorted(os.listdir(copy)) == ["base.raw", "relative"]

@@ -154,7 +154,7 @@ Result<std::vector<ListedSnapshot>> SourceFile::snapshots() const {
 Result<std::string> disk_identity(const SourceVolume& volume, const std::string& place, int file) {
   struct stat status{};
   if (fstat(file, &status) != 0) return fail_with_errno(Code::io, "cannot stat {}", place);
-  const std::string own = own_identity(volume, status);
+  std::string own = own_identity(volume, status);
   ASSIGN(const auto kept, read_xattr(file, identity_xattr));
   if (kept && kept->starts_with(own + ' ')) return kept->substr(own.size() + 1);
   if (uint64_t(status.st_size) >= least_image_bytes) return own;
