@@ -1,7 +1,7 @@
 # Proving the promises on somebody else's array
 
 **Result.** `atsfs burn-in` is a host of its own, with no mount. Its hosts take steps together through files on the scratch volume, beside a load that never pauses.
-It passes on our SAN and on LIO's `user` backstore, and catches each of the five lies that we gave the SAN. It has met no hardware. This holds.
+It passes on our SAN and on LIO's `user` backstore, and catches each of the five lies that we gave the SAN. One emulated host has taken part through kernel paths. It has met no hardware. This holds.
 
 ## The problem
 
@@ -47,9 +47,12 @@ The first run failed a sound array as rolled back. Each life of a host that has 
   Each win is now followed at once by one that must lose, which ends it as a witness, and tests the compare as well.
 - **Each eviction's reset counted as an outage** of 50 ms, which hid the remark that no path had failed. An outage now lasts at least a second.
 
+A reviewer got a false pass in two ways. An interrupt in the first round passed, with one host evicted; now each must have been. And a port that the array does not prefer carries nothing, so it could lie;
+the report now counts such paths. The same review had a user's `run-notes.raw` deleted as a leftover, so names must now match exactly, and a host that mounts meanwhile ends the run.
+
 ## Not built
 
-A host that is killed cannot come back into its run, and a volume of over 256 GiB is not filled. Kernel paths use the same code, but no test runs a burn-in on them.
+A host that is killed cannot come back into its run, and a volume of over 256 GiB is not filled.
 
 ## `atsfs report`
 
