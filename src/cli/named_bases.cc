@@ -15,8 +15,7 @@
 namespace atsfs::cli {
 namespace {
 
-}  // namespace
-
+// Empty unless it is a qcow2 overlay.
 Result<std::string> read_name_of_base(const std::filesystem::path& image) {
   constexpr uint64_t place_field = 8, length_field = 16, longest_name = 1023;
   const FileDescriptor file(open(image.c_str(), O_RDONLY | O_CLOEXEC));
@@ -32,6 +31,8 @@ Result<std::string> read_name_of_base(const std::filesystem::path& image) {
     return fail_with_errno(Code::io, "cannot read {}", image.string());
   return name;
 }
+
+}  // namespace
 
 // A guest can write any header into its raw disk, so nothing is opened beyond this volume, and a
 // file whose name says that it is raw is not read. A name that is not followed has the inode 0.
@@ -49,7 +50,7 @@ Result<std::vector<NamedBase>> named_bases(std::filesystem::path image, bool wit
     if (!is_there || status.st_dev != top.st_dev || !S_ISREG(status.st_mode) ||
         status.st_ino == top.st_ino ||
         std::ranges::count(bases, status.st_ino, &NamedBase::inode) > 0) {
-      if (with_unfollowed) bases.push_back({image, 0});
+      if (with_unfollowed) bases.push_back({image, 0, name});
       return bases;
     }
     bases.push_back({image, status.st_ino, name});

@@ -20,8 +20,6 @@ struct NamedBase {
   std::string name{};  // as the header has it
 };
 
-// Empty unless it is a qcow2 overlay.
-Result<std::string> read_name_of_base(const std::filesystem::path& image);
 // The nearest first.
 Result<std::vector<NamedBase>> named_bases(std::filesystem::path image,
                                            bool with_unfollowed = false);

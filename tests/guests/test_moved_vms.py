@@ -29,7 +29,7 @@ stop "after $step"
 
 
 class TwoVolumes:
-    """The VM "guest" is defined on the first host, with a raw clone on the old volume."""
+    """The VM "guest" is defined on the first host, with a clone on the old volume. In a pool that is qcow2."""
 
     def __init__(self, stack, make_lab, monkeypatch, kind="file"):
         self.labs = [make_lab(hosts=2, size="16G", mount_options=AS_SHARED, grace="6s") for _ in range(2)]
@@ -38,16 +38,16 @@ class TwoVolumes:
         others = dict(zip(lab.hosts, self.labs[1].hosts))
         monkeypatch.setattr(test_libvirt, "LibvirtHost", lambda host, *more: LibvirtHost(
             host, *more, others={self.new: others[host].mount}))
-        self.site = test_libvirt.Site(stack, lab, kind)
+        self.site = test_libvirt.Site(stack, lab, kind.replace("pool", "file"))
         self.hosts, self.old = self.site.hosts, self.site.volume
         self.source, self.target = (one.hosts[1].mount / "disk" for one in self.labs)
         self.hosts[0].virsh("vol-delete", "disk", "vms")
-        template = lab.hosts[0].mount / "template.raw"
-        run("truncate", "-s", "512M", template)
+        template, format = lab.hosts[0].mount / "template", "qcow2" if kind == "pool" else "raw"
+        run("qemu-img", "create", "-q", "-f", format, template, "512M")
         atsfs("clone", take(template, "ready"), lab.hosts[0].mount / "disk")
         self.hosts[0].virsh("pool-refresh", "vms")
         xml = self.site.xml(self.hosts[0])
-        text = xml.read_text().replace("'qcow2'", "'raw'")
+        text = xml.read_text().replace("'qcow2'", f"'{format}'")
         if kind == "file":
             text = text.replace("'volume'", "'file'").replace("pool='vms' volume='disk'", f"file='{self.old}/disk'")
         xml.write_text(text)
@@ -134,7 +134,7 @@ def test_a_running_vm_is_moved_and_then_backed_up_migrated_and_recovered(make_si
 
 
 def test_a_move_that_is_killed_leaves_its_guest_running(make_site):
-    site = make_site()
+    site = make_site("pool")
     host = site.hosts[0]
     for stop in ("after snapshot-create", "after blockcopy", "before pivot"):
         with site.move_stopped(host, stop):

@@ -39,7 +39,7 @@ def count_in(image):
 class Fleet:
     """The VM "web" runs on the first host. Its second disk has no filesystem."""
 
-    def __init__(self, stack, lab):
+    def __init__(self, stack, lab, has_a_local_disk):
         self.lab, self.site = lab, Site(stack, lab, "file")
         self.hosts, self.volume, self.backups = self.site.hosts, self.site.volume, lab.directory / "backup"
         self.image = lab.hosts[0].mount / "web.raw"
@@ -51,7 +51,9 @@ class Fleet:
         text = re.sub("<source pool.*?>", f"<source file='{self.volume}/web.raw'/>", xml.read_text())
         text = text.replace("'volume'", "'file'").replace("'qcow2'", "'raw'").replace(">guest<", ">web<")
         second = re.search("<disk.*</disk>", text, re.S)[0].replace("web.raw", "data.raw").replace("vda", "vdb")
-        xml.write_text(text.replace("</devices>", second + CHANNEL))
+        run("truncate", "-s", "8M", local := lab.directory / "local.raw")
+        third = second.replace(f"{self.volume}/data.raw", str(local)).replace("vdb", "vdc")
+        xml.write_text(text.replace("</devices>", second + third * has_a_local_disk + CHANNEL))
         self.hosts[0].virsh("define", xml)
         self.hosts[0].virsh("start", "web")
         self.wait_for_agent(self.hosts[0])
@@ -95,11 +97,12 @@ class Fleet:
 
 
 @pytest.fixture
-def fleet(make_lab):
+def fleet(make_lab, request):
     with contextlib.ExitStack() as stack:
-        yield Fleet(stack, make_lab(hosts=2, size="16G", mount_options=AS_SHARED))
+        yield Fleet(stack, make_lab(hosts=2, size="16G", mount_options=AS_SHARED), hasattr(request, "param"))
 
 
+@pytest.mark.parametrize("fleet", ["with a disk on other storage"], indirect=True)
 def test_an_operator_backs_up_and_restores_as_the_guide_says(fleet):
     first, second = fleet.hosts
     (first_night,) = blocks_under("Back up")
@@ -116,6 +119,8 @@ def test_an_operator_backs_up_and_restores_as_the_guide_says(fleet):
     fleet.follow(second, drill)
     assert wait_until(lambda: fleet.said("found", 1), "its copy to boot", 300) == [count]
     second.virsh("destroy", "web-restored")
+    assert [line.split()[-1] for line in second.virsh("domblklist", "web-restored").splitlines()[2:]] == [
+        f"{fleet.volume}/drill/{name}.raw" for name in ("web", "data")]
     assert second.virsh("domuuid", "web-restored") != first.virsh("domuuid", "web")
 
     # A VM that is off, and defined only on the other host.

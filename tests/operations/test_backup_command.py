@@ -166,6 +166,11 @@ def test_an_overlay_is_restored_only_onto_its_backing_file_as_it_was(make_site):
     assert "backing file" in site.restore(overlay, code=1).stderr
     site.restore(base, "--force")
     site.restore(overlay)
+    atsfs("snapshot", "delete", "--all", base)
+    for path in (overlay, base):
+        path.unlink()
+    site.restore(overlay)
+    run("qemu-img", "check", overlay)
 
 
 def test_damage_is_found_named_and_mended_by_the_next_round(make_site):

@@ -83,7 +83,11 @@ def board_part(mountpoint: str, part: str) -> Iterator[Path]:
 
 
 def images_of(domain: Element) -> list[str]:
-    return sorted(set(written_images(domain).values()))
+    """Also disks that are no files, so that a backup can say that it lacks them."""
+    sources = (disk.find("source") for disk in domain.iterfind("devices/disk") if disk.find("readonly") is None)
+    others = {source.get("dev") or f"{source.get('protocol')}:{source.get('name')}" for source in sources
+              if source is not None and (source.get("dev") or source.get("protocol"))}
+    return sorted(others.union(written_images(domain).values()))
 
 
 def other_paths_of(domain: Element) -> list[str]:
@@ -231,7 +235,7 @@ def can_be_frozen(uuid: str, name: str) -> bool:
     if status is None or status.find(f"domain/{AGENT}") is None or is_migrating(name):
         return False
     question = '{"execute": "guest-fsfreeze-status"}'
-    return '"thawed"' in (virsh("qemu-agent-command", "--timeout", "5", uuid, question) or "")
+    return '"thawed"' in (virsh("qemu-agent-command", "--timeout", "20", uuid, question) or "")
 
 
 def leave_the_command() -> None:
@@ -304,9 +308,35 @@ def with_files_replaced(xml: str, renames: dict[str, str]) -> minidom.Document:
     return document
 
 
+def paths_in(element: minidom.Element) -> set[str]:
+    """Of a device or an export, but not of what lies beneath a disk."""
+    parts = [element, *(part for part in element.getElementsByTagName("source") if part.parentNode is element)]
+    texts = (text.data.strip() for text in element.childNodes if isinstance(text, minidom.Text))
+    return {*texts, *(part.getAttribute(name) for part in parts for name in ("file", "image", "path"))} - {""}
+
+
+def drop_what_the_original_writes(document: minidom.Document, own: set[str]) -> None:
+    def is_read_only(element: minidom.Element) -> bool:
+        return element.getAttribute("read-only") == "yes" or bool(element.getElementsByTagName("readonly"))
+
+    exports = [element for element in document.getElementsByTagName("*") if element.tagName.endswith(":export")]
+    for export in exports:
+        if export.getAttribute("image") in own:
+            own.update(map(export.getAttribute, ("socket", "file")))
+    devices = [element for tag in ("disk", "nvram", "filesystem", "hostdev")
+               for element in document.getElementsByTagName(tag)]
+    for element in exports + devices:
+        if not is_read_only(element) and not paths_in(element) & own:
+            element.parentNode.removeChild(element)
+    for state in [source for tpm in document.getElementsByTagName("tpm")
+                  for source in tpm.getElementsByTagName("source")]:
+        state.parentNode.removeChild(state)
+
+
 def copy(xml: str, renames: list[list[str]]) -> None:
     """libvirt gives it a UUID and addresses of its own, so that it can run beside the original."""
     document = with_files_replaced(xml, {os.path.realpath(old): new for old, new in renames})
+    drop_what_the_original_writes(document, {new for _, new in renames})
     for element in document.getElementsByTagName("*"):
         parent = element.parentNode
         is_the_domains = parent is document.documentElement

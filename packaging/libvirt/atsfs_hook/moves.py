@@ -60,8 +60,8 @@ def require_disk(uuid: str, image: str) -> tuple[Element, str]:
 
 
 def objection(uuid: str, live: Element | None, image: str) -> str:
-    if order("snapshot-list", "--name", uuid).strip():
-        return "has snapshots in libvirt, which name its files; delete those first"
+    if order("snapshot-list", "--name", uuid).strip() or (virsh("checkpoint-list", "--name", uuid) or "").strip():
+        return "has snapshots or checkpoints in libvirt, which name its files; delete those first"
     if live is None:
         is_saved = uuid in order("list", "--all", "--with-managed-save", "--uuid")
         return "has saved memory, which names its files; start it first" if is_saved else ""
@@ -170,9 +170,13 @@ def is_kept_without(place: list[str], name: str, old: list[str], must_be_kept: b
 
 def redefine(uuid: str, image: str, overlay: str, copy: str, source: list[str], target: list[str]) -> None:
     """Returns once no definition of this host names the old files. A volume is a mountpoint and our name there."""
+    leave_the_command()
     old = [image, overlay]
     if (xml := lasting_xml(uuid)) and image in written_by(ElementTree.fromstring(xml)):
         order("define", "/dev/stdin", given=with_files_replaced(xml, {image: copy}).toxml().encode())
+        # If the command has been killed, nothing has kept the guest from starting on the old file.
+        if (started := live_domain(uuid)) is not None and image in written_by(started):
+            order("define", "/dev/stdin", given=os.fsencode(xml))
     if (xml := lasting_xml(uuid)) and names_any(ElementTree.fromstring(xml), old):
         raise OSError("its definition still names the old file; edit that, and run this again")
     deadline = time.monotonic() + SETTLING_SECONDS

@@ -129,12 +129,7 @@ class GroupBackup {
   // Each is backed up by itself, if it is in the job's directory.
   Status describe_backing_files(Member& member) {
     const SourceFile& source = member.disk.source;
-    ASSIGN(std::vector<NamedBase> bases, named_bases(source.path()));
-    if (const fs::path last = bases.empty() ? source.path() : bases.back().path;
-        last.extension() != ".raw") {
-      ASSIGN(const std::string name, read_name_of_base(last));
-      if (!name.empty()) bases.push_back({last.parent_path() / name, 0, name});
-    }
+    ASSIGN(const std::vector<NamedBase> bases, named_bases(source.path(), true));
     for (const NamedBase& base : bases) {
       struct stat status{};
       if (stat(base.path.c_str(), &status) == 0) {

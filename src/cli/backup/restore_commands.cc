@@ -136,6 +136,7 @@ Result<int> restore(const Options& options) {
   }
   const RestoreRules rules{options.force, !options.as, options.ignore_backing_files,
                            matches.kind == Matches::Kind::directory};
+  add_backing_files(all, listing);
   TRY(check_restorations(all, rules));
   Meter meter(options.progress);
   const std::vector<Status> outcomes = restore_all(all, rules, destinations, meter);

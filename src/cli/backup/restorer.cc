@@ -214,6 +214,29 @@ std::vector<fs::path> templates_for(const Restoration& one, const std::vector<Re
 
 }  // namespace
 
+void add_backing_files(std::vector<Restoration>& all, const Listing& listing) {
+  std::vector<Restoration> more;
+  for (const Restoration& one : all) {
+    fs::path named = one.target, original = one.match.backup->file.path;
+    for (const FileFacts& base : one.match.backup->backing_files) {
+      named = (named.parent_path() / base.path).lexically_normal();
+      original = (original.parent_path() / base.path).lexically_normal();
+      auto has_it = [&](const Restoration& other) { return other.target == named; };
+      // An absolute name may lead out of where the operator has asked for the files.
+      const bool is_asked_for = one.target == one.match.path || !base.path.starts_with('/');
+      if (!is_asked_for || is_taken(named) || std::ranges::any_of(all, has_it)) continue;
+      for (const DiskRecord& record : listing.records) {
+        for (const Backup& backup : record.backups) {
+          if (backup.is_sound() && backup.file.path == original && backup.file.size == base.size &&
+              backup.file.modified == base.modified && std::ranges::none_of(more, has_it))
+            more.push_back({{&record, &backup, named}, named});
+        }
+      }
+    }
+  }
+  all.insert(all.end(), more.begin(), more.end());
+}
+
 Status check_restorations(std::vector<Restoration>& all, RestoreRules rules) {
   std::set<fs::path> targets;
   for (Restoration& one : all) {

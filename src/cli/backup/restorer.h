@@ -21,6 +21,8 @@ struct RestoreRules {
   bool may_skip_overlays = false;  // whose backing files have changed
 };
 
+// Adds the backing files that are missing, where a backup has them as they were.
+void add_backing_files(std::vector<Restoration>& all, const Listing& listing);
 // Changes nothing. It fails unless all of them may be made.
 Status check_restorations(std::vector<Restoration>& all, RestoreRules rules);
 // One outcome for each.

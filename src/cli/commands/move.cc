@@ -19,14 +19,19 @@ struct Options : backup::CommonOptions {
 };
 
 // Returns whether it has found any.
-Result<bool> finish_earlier_moves(const Request& request, const Survey& survey) {
+Result<bool> finish_earlier_moves(const Request& request, const Survey& survey,
+                                  const backup::JobBoard& board) {
   bool has_found_one = false;
   for (const std::string& place : survey.unfinished) {
     const fs::path hidden = request.from->path_of(place);
     const auto name = former_name_of(hidden).value_or(std::nullopt);
     const std::string former = fs::path(place).parent_path() / name.value_or("");
     if (!name || !backup::is_within(former, request.place)) continue;
-    TRY(finish_retiring(*request.from, hidden, request.target_of(former)));
+    const Result<uint64_t> inode = file_at(hidden);
+    if (!inode) continue;
+    ASSIGN(const auto held, claim_move(board, *request.from, FileId::from_inode_number(*inode)));
+    if (held && file_at(hidden) == *inode)
+      TRY(finish_retiring(*request.from, hidden, request.target_of(former)));
     has_found_one = true;
   }
   return has_found_one;
@@ -179,7 +184,7 @@ Result<int> run(const Options& options) {
     return fail(Code::invalid, "both are on one volume, where `mv` does this at once");
   ASSIGN(const auto board, backup::JobBoard::of(*request.from, true));
   ASSIGN(auto survey, Survey::of(request.from));
-  ASSIGN(const bool was_cut_off, finish_earlier_moves(request, *survey));
+  ASSIGN(const bool was_cut_off, finish_earlier_moves(request, *survey, *board));
   if (was_cut_off) {
     ASSIGN(survey, Survey::of(request.from));
   }

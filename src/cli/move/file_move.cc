@@ -241,6 +241,7 @@ class Mover {
     TRY(remove_overlay());
     TRY(source_.open());
     TRY(check_is_spare(path));
+    removexattr(path.c_str(), moved_xattr);
     TRY(set_note(path, name_xattr, path.filename()));
     if (source_.is_protected) TRY(backup::run_atsfs({"unprotect", path}));
     TRY(rename_to_a_free_name(path, hidden));
@@ -266,9 +267,13 @@ class Mover {
   LockedFile held_;
 };
 
+Status check_is_still_there(const backup::SourceFile& file) {
+  TRY(file.open());
+  return ok();
+}
+
 Result<backup::Claim> claim(const FileMove& move, const MoveContext& context) {
-  ASSIGN(auto held,
-         context.board.claim("move-" + identity_of(*move.source.volume, move.source.id)));
+  ASSIGN(auto held, claim_move(context.board, *move.source.volume, move.source.id));
   if (!held) return fail(Code::busy, "another command is moving it");
   return std::move(*held);
 }
@@ -278,6 +283,11 @@ Result<backup::Claim> claim(const FileMove& move, const MoveContext& context) {
 fs::path FileMove::draft() const {
   return target.parent_path() / fmt::format("{}moving-{}", backup::unfinished_prefix,
                                             identity_of(*source.volume, source.id));
+}
+
+Result<std::optional<backup::Claim>> claim_move(const backup::JobBoard& board,
+                                                const backup::SourceVolume& volume, FileId source) {
+  return board.claim("move-" + identity_of(volume, source));
 }
 
 bool is_copy_of(const backup::SourceVolume& volume, FileId source, const fs::path& target) {
@@ -320,6 +330,10 @@ Status prepare_template(const FileMove& move, const MoveContext& context) {
 
 Status move_file(const FileMove& move, const MoveContext& context) {
   ASSIGN(const backup::Claim held, claim(move, context));
+  const Status source = check_is_still_there(move.source);
+  const bool has_another_moved_it = failed_with(source, Code::stale) &&
+                                    is_copy_of(*move.source.volume, move.source.id, move.target);
+  if (!source) return has_another_moved_it ? ok() : fail(source.error());
   return Mover(move, context).run();
 }
 

@@ -28,6 +28,9 @@ struct MoveContext : CopyContext {
   const backup::JobBoard& board;  // of the old volume
 };
 
+// Nothing while another command is moving it.
+Result<std::optional<backup::Claim>> claim_move(const backup::JobBoard& board,
+                                                const backup::SourceVolume& volume, FileId source);
 // Whether the file at `target` is the copy of that source.
 bool is_copy_of(const backup::SourceVolume& volume, FileId source, const fs::path& target);
 // Changes nothing.
@@ -38,7 +41,8 @@ Status move_file(const FileMove& move, const MoveContext& context);
 
 // A source is given a hidden name before it is deleted. This is the name that it had.
 Result<std::optional<std::string>> former_name_of(const fs::path& hidden);
-// Goes on with the deletion if that had been decided, and otherwise gives the name back.
+// For whoever has its claim. Goes on with the deletion if that had been decided, and otherwise
+// gives the name back.
 Status finish_retiring(const backup::SourceVolume& volume, const fs::path& hidden,
                        const fs::path& target);
 
