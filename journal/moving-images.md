@@ -40,3 +40,10 @@ A clone's stream needs its origin on both sides. So a template's snapshots are c
 ## Left open
 
 A host moves only its own VMs, since only it can reach their libvirt. The timer of backups could carry such orders.
+
+## What a trial found
+
+- An encrypted disk got an overlay in the clear, and could not be mirrored. It is refused while it runs.
+- A snapshot of the image, taken while the guest had the overlay, lacked the guest's writes and was carried over as a true one.
+- A disk that grew while it had the overlay could never be mirrored. The copy now gets its size.
+- A qcow2 file lost its external data file, as it would have lost a backing file.

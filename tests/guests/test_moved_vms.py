@@ -140,6 +140,9 @@ def test_a_move_that_is_killed_leaves_its_guest_running(make_site):
         with site.move_stopped(host, stop):
             pass
         wait_for_progress(host)
+        if stop == "after snapshot-create":
+            assert "being moved" in atsfs("snapshot", "create", f"{site.source}@late", check=False).stderr
+            host.virsh("blockresize", "guest", "vda", "600M")
     site.atsfs(host, "move", site.old, site.new, "--vm", "guest")
     site.check_is_moved(host)
     wait_for_progress(host)

@@ -90,14 +90,16 @@ def test_what_cannot_be_moved_is_refused_before_anything_is_copied(here, new, tm
     for path in (image, base, new / "web.raw"):
         write_at(path, 0, MiB, str(path))
     run("qemu-img", "create", "-q", "-f", "qcow2", "-F", "raw", "-b", base, overlay)
+    run("qemu-img", "create", "-q", "-f", "qcow2", "-o", f"data_file={here}/data.raw", here / "meta", "1M")
     theirs = (new / "web.raw").read_bytes()
     for arguments, reason in {(image, new): "exists", (base, new): "backing file", (overlay, new): "overlay",
+                              (here / "meta", new): "data file", (here / "data.raw", new): "data file",
                               (image, here / "other"): "one volume", (image, tmp_path): "not on a mounted",
                               (here / "none", new): "no file", (image, new / "a/b"): "no directory",
                               (here, new / "web.raw"): "not a directory", (here, new, "--vm", "web"): "VM"}.items():
         assert reason in move(*arguments, code=1)
     assert os.listdir(new) == ["web.raw"] and (new / "web.raw").read_bytes() == theirs
-    assert len(os.listdir(here)) == 3 and not names(image) and not names(base)
+    assert len(os.listdir(here)) == 5 and not names(image) and not names(base)
 
 
 @pytest.mark.parametrize("is_written_meanwhile", [False, True])

@@ -368,4 +368,4 @@ def serve(request: str, requests: dict[str, Any]) -> None:
     try:
         requests[request](**arguments)
     except OSError as error:
-        sys.exit(str(error))
+        answer({"error": str(error)})

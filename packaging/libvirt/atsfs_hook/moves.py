@@ -73,6 +73,10 @@ def objection(uuid: str, live: Element | None, image: str) -> str:
     if disk is None:
         kind = "NVRAM" if os.path.realpath(written_images(live).get("nvram", "/")) == image else "an exported disk"
         return f"is running, and QEMU cannot mirror {kind}; shut it down first"
+    if any(disk.find(f".//{part}") is not None for part in ("encryption", "slices", "dataStore")):
+        return "is running, and that disk is encrypted, or has slices or a data file; shut it down first"
+    if disk.findall("driver")[0].get("type") not in ("raw", "qcow2"):
+        return "is running, and that disk is neither raw nor qcow2; shut it down first"
     if disk.find("shareable") is not None or disk.find("mirror") is not None:
         return "shares that disk, or has a block job on it"
     return ""
@@ -139,11 +143,20 @@ def wait_until_mirrored(uuid: str, overlay: str) -> None:
             raise OSError("the command has ended")
 
 
+def size_of(image: str, kind: str) -> int:
+    with open(image, "rb") as file:
+        return int.from_bytes(file.read(32)[24:], "big") if kind == "qcow2" else os.fstat(file.fileno()).st_size
+
+
 def mirror(mountpoint: str, uuid: str, overlay: str, copy: str) -> None:
     """`copy` has the content of the overlay's backing file."""
     leave_the_command()
     disk, name = require_disk(uuid, overlay)
     kind = disk.findall("backingStore/format")[0].attrib["type"]
+    size = int(order("domblkinfo", uuid, name).split()[1])
+    if size != size_of(copy, kind):  # the disk has been resized since it got the overlay
+        if subprocess.run(["qemu-img", "resize", "-q", "--shrink", "-f", kind, copy, str(size)]).returncode:
+            raise OSError(f"cannot resize {copy}")
     order("blockcopy", uuid, name, "--dest", copy, "--format", kind, "--shallow", "--reuse-external",
           "--transient-job", "--synchronous-writes")
     try:

@@ -24,7 +24,10 @@ class Grouper {
       ASSIGN(auto definitions, field<std::vector<Definition>>(listed, "definitions"));
       std::ranges::sort(definitions, std::greater(), std::bind_front(&Grouper::rank_of, this));
       for (std::set<std::string> seen; const Definition& vm : definitions) {
-        if (!seen.insert(vm.uuid).second) continue;
+        if (!seen.insert(vm.uuid).second) {
+          result_.spares.push_back(vm);
+          continue;
+        }
         result_.vms.push_back(vm);
         TRY(add(vm));
       }
@@ -107,6 +110,7 @@ class Grouper {
 Result<Json> answer_of(Child& helper) {
   const Result<Json> answer = helper.wire().receive();
   if (!answer) return fail(Code::io, "libvirt's hook: {}", helper.explain(answer.error()).message);
+  if (const auto error = field<std::string>(*answer, "error")) return fail(Code::io, "{}", *error);
   return answer;
 }
 

@@ -35,7 +35,8 @@ struct Grouping {
                              const std::shared_ptr<const Survey>& survey, const std::string& place);
 
   std::vector<Group> groups;
-  std::vector<Definition> vms;  // the one that counts, of each VM that any host has
+  std::vector<Definition> vms;     // the one that counts, of each VM that any host has
+  std::vector<Definition> spares;  // the others
   std::map<std::string, std::shared_ptr<const Survey>> surveys;  // by the volume's id
   std::set<std::string> hosts_with_timers;
 };

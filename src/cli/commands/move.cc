@@ -143,6 +143,11 @@ int print(const Plan& plan, const Survey& survey, backup::Meter& meter, const Op
   for (const PlannedMove& one : plan) {
     const std::string path = one.move.source.path();
     if (one.outcome) moved.push_back({{"path", path}, {"target", one.move.target.string()}});
+    if (one.outcome && !one.other_hosts.empty()) {
+      moved.back()["outdated_definitions"] = one.other_hosts;
+      meter.complain(fmt::format("{} is also defined on {}, with the old path; undefine it there",
+                                 one.move.vm->name, fmt::join(one.other_hosts, ", ")));
+    }
     if (!one.outcome) leave(path, one.outcome.error().message);
   }
   for (const std::string& place : is_everything ? survey.unreadable : std::vector<std::string>())

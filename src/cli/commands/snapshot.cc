@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cli/move/overlay.h"
 #include "cli/snapshot_calls.h"
 #include "machine/control.h"
 
@@ -58,6 +59,10 @@ Result<int> create(const Options& options) {
   for (const SnapshotPath& path : paths) {
     if (path.name != paths[0].name)
       return fail(Code::invalid, "snapshots that are taken together must have one name");
+    if (move::has_an_overlay(path.image)) {
+      return fail(Code::busy, "{} is being moved, and lacks what its guest now writes; try later",
+                  path.image.string());
+    }
     targets.push_back(path.image);
   }
   const Status created = create_snapshots(targets, paths[0].name);

@@ -11,15 +11,12 @@
 
 namespace atsfs::cli::move {
 
-// A running guest writes to SOURCE with this ending, while SOURCE is copied.
-inline constexpr std::string_view overlay_ending = ".moving.qcow2";
-
 struct FileMove {
   backup::SourceFile source;
   fs::path target;
   std::optional<backup::Definition> vm{};  // of this host, that has the source, overlay or target
 
-  fs::path overlay() const { return source.path().native() + std::string(overlay_ending); }
+  fs::path overlay() const { return overlay_of(source.path()); }
   fs::path draft() const;
 };
 

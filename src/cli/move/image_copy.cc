@@ -23,6 +23,10 @@ bool is_a_checkpoint(const ListedSnapshot& snapshot) {
          snapshot.name.size() == checkpoint_prefix.size() + digits;
 }
 
+bool is_an_operators(const ListedSnapshot& snapshot) {
+  return !is_a_checkpoint(snapshot) && !snapshot.name.starts_with(backup::snapshot_prefix);
+}
+
 Status delete_checkpoints_but(const fs::path& image, const std::string& spared) {
   ASSIGN(const Snapshots snapshots, list_snapshots(image));
   for (const ListedSnapshot& one : snapshots) {
@@ -115,7 +119,9 @@ std::optional<fs::path> Templates::find(SnapshotIdentity identity) const {
 Status copy_snapshots(const SourceFile& source, const fs::path& draft, const CopyContext& context) {
   ASSIGN(const Snapshots wanted, source.snapshots());
   ASSIGN(const ListedSnapshot* base, wind_back(draft, wanted));
+  const bool is_left_behind = base && has_an_overlay(source.path());
   for (const ListedSnapshot& one : wanted) {
+    if (is_left_behind && one.id.epoch > base->id.epoch && is_an_operators(one)) continue;
     if (!base) {
       TRY(begin_draft(source, one, draft, context));
     } else if (one.id.epoch > base->id.epoch) {
@@ -149,8 +155,7 @@ Result<Divergence> compare(const fs::path& source, const fs::path& copy) {
   Divergence found;
   for (const ListedSnapshot& one : here) {
     const ListedSnapshot* const twin = twin_in(there, one);
-    if (!twin && !is_a_checkpoint(one) && !one.name.starts_with(backup::snapshot_prefix))
-      found.missing = one.name;
+    if (!twin && is_an_operators(one)) found.missing = one.name;
     if (!twin || !is_a_checkpoint(one)) continue;
     ASSIGN(found.has_source_changed, has_image_changed_since(one));
     ASSIGN(found.has_copy_changed, has_image_changed_since(*twin));

@@ -5,6 +5,7 @@
 
 #include "cli/backup/crew.h"
 #include "cli/backup/survey.h"
+#include "cli/move/overlay.h"
 
 namespace atsfs::cli::move {
 
@@ -36,6 +37,8 @@ struct CopyContext {
 // `draft` may be missing, or left by any earlier attempt. Whatever else it holds is lost.
 Status copy_snapshots(const backup::SourceFile& source, const fs::path& draft,
                       const CopyContext& context);
+// A guest that writes to an overlay has left the source behind, so a snapshot of that since the
+// last checkpoint is not what it seems, and is not copied.
 // Takes a checkpoint first, so that the draft gets all that has been written.
 Status copy_up_to_now(const backup::SourceFile& source, const fs::path& draft,
                       const CopyContext& context);

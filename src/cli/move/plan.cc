@@ -1,6 +1,9 @@
 #include "cli/move/plan.h"
 
+#include <fcntl.h>
+
 #include "cli/named_bases.h"
+#include "layout/qcow2.h"
 
 namespace atsfs::cli::move {
 namespace {
@@ -15,6 +18,31 @@ std::string resolved(const std::string& path) {
   return fs::weakly_canonical(path, ignored);
 }
 
+// The external data file that a qcow2 header names. Its name is empty if the header has none.
+Result<std::optional<fs::path>> data_file_of(const fs::path& image) {
+  constexpr uint64_t version_field = 4, features_field = 72, length_field = 100;
+  constexpr uint64_t has_a_data_file = 4, name_extension = 0x44415441;
+  if (image.extension() == ".raw") return std::nullopt;
+  const FileDescriptor file(open(image.c_str(), O_RDONLY | O_CLOEXEC));
+  Bytes header(8 * KiB);
+  if (!file || pread(file.number(), header.data(), header.size(), 0) < 0)
+    return fail_with_errno(Code::io, "cannot read {}", image.string());
+  if (std::memcmp(header.data(), "QFI\xfb", 4) != 0 ||
+      qcow2::number_at(header, version_field, 4) < 3 ||
+      (qcow2::number_at(header, features_field, 8) & has_a_data_file) == 0)
+    return std::nullopt;
+  for (uint64_t at = qcow2::number_at(header, length_field, 4); at + 8 <= header.size();) {
+    const uint64_t kind = qcow2::number_at(header, at, 4),
+                   length = qcow2::number_at(header, at + 4, 4);
+    if (kind == 0 || at + 8 + length > header.size()) break;
+    if (kind == name_extension)
+      return image.parent_path() /
+             std::string(reinterpret_cast<char*>(header.data()) + at + 8, length);
+    at += 8 + round_up(length, 8);
+  }
+  return fs::path();
+}
+
 // Whatever names a file by its path would lose it.
 class Users {
  public:
@@ -26,14 +54,22 @@ class Users {
     }
     const std::vector<const SourceFile*> files = survey.within("");
     std::vector<Result<std::vector<NamedBase>>> bases(files.size());
+    std::vector<Result<std::optional<fs::path>>> data_files(files.size());
     backup::in_parallel(files.size(), lookers, [&](size_t, size_t index) {
+      data_files[index] = data_file_of(files[index]->path());
       if (!is_a_moves_overlay(survey, *files[index]))
         bases[index] = named_bases(files[index]->path(), true);
     });
     for (size_t index = 0; index < files.size(); ++index) {
-      if (!bases[index] && failed_with(files[index]->open(), Code::stale)) continue;
+      if ((!bases[index] || !data_files[index]) && failed_with(files[index]->open(), Code::stale))
+        continue;
       TRY(bases[index]);
       const std::string overlay = files[index]->path();
+      ASSIGN(const auto data_file, data_files[index]);
+      if (data_file) {
+        users.chains_.emplace(overlay, "it has an external data file");
+        users.chains_.emplace(resolved(*data_file), "it is the data file of " + overlay);
+      }
       for (const NamedBase& base : *bases[index]) {
         const std::string path = resolved(base.path);
         users.chains_.emplace(overlay, "it is an overlay of " + path);
@@ -61,7 +97,8 @@ class Users {
   Status check(const FileMove& move) const {
     const std::string path = move.source.path();
     if (const auto chain = chains_.find(path); chain != chains_.end())
-      return fail(Code::busy, "{}; merge the chain first, as with `virsh blockpull`",
+      return fail(Code::busy,
+                  "{}; make them one file, as with `virsh blockpull` or `qemu-img convert`",
                   chain->second);
     const std::set<const Definition*> vms = vms_of(move);
     if (vms.size() > 1) {
@@ -126,6 +163,13 @@ Result<std::vector<PlannedMove>> plan_moves(const Request& request,
                       : users.check(one.move);
     if (one.outcome) one.outcome = check_move(one.move);
   });
+  for (const Definition& spare : grouping.spares) {
+    for (PlannedMove& one : plan) {
+      if (one.move.vm && one.move.vm->uuid == spare.uuid && spare.host != request.from->host &&
+          std::ranges::count(spare.images, one.move.source.path().native()) > 0)
+        one.other_hosts.insert(spare.host);
+    }
+  }
   link_clones(plan);
   return plan;
 }

@@ -19,8 +19,9 @@ struct Request {
 struct PlannedMove {
   FileMove move;
   Status outcome{};
-  std::vector<size_t> clones{};  // those of it that are in the plan
-  int depth = 0;                 // how many of its ancestors are
+  std::vector<size_t> clones{};         // those of it that are in the plan
+  std::set<std::string> other_hosts{};  // that have a definition of its VM with the old path
+  int depth = 0;                        // how many of its ancestors are
 };
 
 // An outcome that is a failure already is a refusal.
