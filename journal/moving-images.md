@@ -43,6 +43,8 @@ A host moves only its own VMs, since only it can reach their libvirt. The timer 
 
 ## What a trial found
 
+- The guest was resumed straight after the pivot, before its new XML was kept. If the host died then, the operator started the old XML, and the next attempt took the copy for a mere mirror and rolled it back.
+  The pause now lasts until the XML is kept, and the mirror's note goes before the pivot.
 - An encrypted disk got an overlay in the clear, and could not be mirrored. It is refused while it runs.
 - A snapshot of the image, taken while the guest had the overlay, lacked the guest's writes and was carried over as a true one.
 - A disk that grew while it had the overlay could never be mirrored. The copy now gets its size.

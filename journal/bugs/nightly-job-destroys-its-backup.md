@@ -8,6 +8,6 @@ Fixed. An independent test of backups ran the guide as printed.
 
 **Fix.** The job reads its base from the copy, never sends a full stream, and prunes its own snapshots. The restore goes to the image's own name.
 
-**Test.** `tests/operations/test_nightly_job.py` kills the job and the restore at each step.
+**Test.** `atsfs backup` has replaced the job. `tests/operations/test_backup_command.py` kills it and its restore at each step.
 
 **Cost.** The job needs `getfattr`. The first backup is a step of its own.

@@ -10,4 +10,4 @@ Fixed. It was a lead from a test of backups.
 
 **Cost.** None.
 
-**Test.** `tests/operations/test_nightly_job_goes_on.py`.
+**Test.** `atsfs backup` has replaced the job. `tests/operations/test_backup_command.py` has this case.

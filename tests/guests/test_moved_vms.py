@@ -166,7 +166,11 @@ def test_a_host_that_dies_in_a_move_loses_no_write(make_site, stop):
         dead.process.kill()
     for lab in site.labs:
         lab.atsfs("evict", lab.hosts[1].mount, "h0")
-    site.atsfs(heir, "vm", "recover", site.new if stop == "after pivot" else site.old, "h0")
+    recovery = site.atsfs(heir, "vm", "recover", site.new if stop == "after pivot" else site.old, "h0", check=False)
+    if recovery.returncode:  # the mirror had only just got its file
+        assert stop == "after blockcopy" and "was given a file on another volume" in recovery.stdout
+        heir.virsh("define", site.source.with_name(".domains") / "h0/guest.xml")
+        heir.virsh("start", "guest")
     site.atsfs(heir, "move", site.old, site.new, "--vm", "guest")
     site.check_is_moved(heir)
     site.check_has_all_writes(dead, heir, site.new / "disk")
@@ -182,3 +186,15 @@ def test_a_guest_on_a_socket_is_refused_until_it_is_off(make_site):
     host.virsh("start", "guest")
     assert f"{site.new}/disk" in host.virsh("dumpxml", "guest") and not site.source.exists()
     site.check_has_all_writes(host, host, site.new / "disk")
+
+
+def test_a_guest_writes_nothing_to_its_copy_until_its_new_xml_is_kept(make_site):
+    site = make_site()
+    host, kept = site.hosts[0], site.labs[1].hosts[1].mount / ".domains/h0/guest.xml"
+    with site.move_stopped(host, "before resume"):
+        assert has_file(site.source.with_name(".domains").joinpath("h0/guest.xml").read_text(), ".moving.qcow2")
+    wait_for_progress(host)
+    with site.move_stopped(host, "before resume"):
+        assert has_file(kept.read_text(), f"{site.new}/disk")
+        assert "trusted.atsfs.mirror" not in os.listxattr(site.target)
+    wait_for_progress(host)

@@ -1,8 +1,10 @@
-"""`atsfs backup` on files of no VM. tests/guests/test_vm_backups.py has libvirt's part."""
+"""`atsfs backup` on files of no VM. tests/guests/test_nightly_backup.py has libvirt's part."""
 
+import fcntl
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -237,17 +239,18 @@ def test_a_round_that_is_killed_at_any_step_spoils_nothing(make_site, tmp_path, 
     site = make_site(kind)
     image = image_in(site, size=MiB)
     site.run("--keep", "1")
-    good = [image.read_bytes()]
-    calls = "renameat,linkat,unlink,fsetxattr,wait4"
+    good, by_hand = [image.read_bytes()], take(image, "by-hand")
+    calls = "renameat,linkat,unlink,fsetxattr,wait4,pwrite64"
     for step, attempt in enumerate(killed_at_each_step(site.run_command(), calls, tmp_path)):
         write_at(image, 4096 * step, 4096, step)
         good.append(image.read_bytes())
         is_done = attempt().returncode == 0
         good = good[good.index(site.content_of(image)):]
-        assert len(names(image)) <= 2 and (len(good) == 1 or not is_done)
+        assert len(names(image)) <= 3 and by_hand.exists() and (len(good) == 1 or not is_done)
     assert step > 12
     assert site.run()["sent_bytes"] < MiB
-    assert site.content_of(image) == image.read_bytes() and len(names(image)) == len(site.list()) == 1
+    assert site.content_of(image) == image.read_bytes() and len(site.list()) == 1
+    assert names(image) == ["by-hand", site.list()[0]["name"]]
 
 
 def test_hosts_share_a_round_and_finish_that_of_one_that_dies(make_lab, tmp_path):
@@ -350,3 +353,45 @@ def test_an_overlay_is_not_restored_to_where_its_header_leads_to_other_content(m
     write_at(base, 0, 4096, "committed")
     assert "absolute" in site.restore(site.source, "--as", copy, code=1).stderr
     assert sorted(os.listdir(copy)) == ["base.raw", "relative"]
+
+
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "overwritten"])
+def test_a_restore_that_is_killed_at_any_step_is_finished_by_the_next(make_site, tmp_path, is_lost):
+    """If the image is lost, a night comes in between."""
+    site = make_site()
+    image = image_in(site, size=MiB)
+    content = image.read_bytes()
+    site.run("--keep", "1")
+    command = [site.run_command()[0], "backup", "restore", image, "--from", *site.address, *["--force"] * (not is_lost)]
+    calls = "renameat2,linkat,unlink,setxattr,utimensat,pwrite64,wait4"
+    for step, attempt in enumerate(killed_at_each_step(command, calls, tmp_path)):
+        atsfs("snapshot", "delete", "--all", image)
+        write_at(image, 0, 4096, step)
+        spoilt = image.read_bytes()
+        if is_lost:
+            image.unlink()
+        attempt()
+        assert image.read_bytes() in (content, *[spoilt] * (not is_lost)) if image.exists() else is_lost
+        if is_lost:
+            site.run()
+        if not is_lost or not image.exists():
+            wait_until(lambda: run(*command, check=False).returncode == 0, "what was killed to let go")
+        assert image.read_bytes() == content
+    assert step > 8 and os.listdir(site.source) == ["web.raw"]
+
+
+def test_neither_a_snapshot_in_use_nor_nights_that_fail_stop_later_backups(make_site):
+    site = make_site()
+    image = image_in(site)
+    site.run("--keep", "1")
+    with open(f"{image}@{names(image)[0]}", "rb") as reader:
+        fcntl.lockf(reader, fcntl.LOCK_SH, 1, 201)
+        for night in range(3):
+            write_at(image, 0, 4096, night)
+            assert site.run()["warnings"] and site.content_of(image) == image.read_bytes()
+    assert not site.run()["warnings"] and len(names(image)) == 1
+    for _ in range(3):  # no stream fits
+        write_at(image, 0, MiB, "large")
+        site.run(code=1, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000)))
+        assert len(names(image)) == 1
+    assert site.run()["sent_bytes"] < 2 * MiB and site.content_of(image) == image.read_bytes()

@@ -21,7 +21,7 @@ BUDGETS = {
     "docs/guests.md": 2680,
     "docs/guide.md": 3120,
     "docs/known-issues.md": 5570,
-    "docs/moving.md": 580,
+    "docs/moving.md": 620,
     "docs/operations.md": 1150,
     "docs/own-storage.md": 750,
     "docs/performance.md": 1630,

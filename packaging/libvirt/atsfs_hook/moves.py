@@ -2,7 +2,7 @@
 
 A running guest first gets an overlay, so that its image stands still while it is copied. QEMU then
 mirrors the overlay into that copy. The guest is paused for both switches, so it writes nothing
-while QEMU and libvirt's definition disagree.
+until libvirt's definition, and the XML that is kept on the volumes, name its new disk.
 """
 
 import contextlib
@@ -10,18 +10,23 @@ import os
 import select
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from .backups import (answer, board_part, images_of, is_migrating, leave_the_command, other_paths_of, release,
-                      running_here, try_lock, virsh, with_files_replaced)
-from .definitions import DIRECTORY, KEPT
+                      try_lock, virsh, with_files_replaced)
+from .commands import can_migrate
+from .definitions import DIRECTORY, KEPT, outdate_unless_of
 from .domains import VIRSH, path_of, written_images
 
-SETTLING_SECONDS = 60
+Place = tuple[str, str]  # a mountpoint, and this host's name there
+
+NOT_KEPT = "its new XML has not been kept on the volumes; restart libvirtd, and run this again"
+SETTLING_SECONDS = 20
+MIRRORED = "trusted.atsfs.mirror"  # on a copy that nothing but a mirror has written, and that may be made anew
 
 
 def order(*arguments: str, given: bytes = b"") -> str:
@@ -90,22 +95,53 @@ def look(uuid: str, image: str) -> None:
     answer({"runs": live is not None, "images": sorted(written_by(domain)), "objection": objection(uuid, live, image)})
 
 
+def places_of(images: Iterable[str]) -> set[Place]:
+    return {(known["mountpoint"], known["host"]) for known in map(can_migrate, images) if known["volume"]}
+
+
+def kept_disks(place: Place, name: str) -> dict[str, str] | None:
+    try:
+        return written_images(ElementTree.parse(Path(place[0], DIRECTORY, place[1], name + KEPT)).getroot())
+    except (FileNotFoundError, ElementTree.ParseError):
+        return None
+
+
+def wait_until_kept(uuid: str, former_places: set[Place]) -> bool:
+    """If the follower is late, the old XML is marked as outdated, so that no recovery boots it."""
+    if (domain := live_domain(uuid)) is None:
+        return True
+    name, disks = domain.findtext("name", ""), written_images(domain)
+    places, deadline = places_of(disks.values()), time.monotonic() + SETTLING_SECONDS
+    while time.monotonic() < deadline:
+        if all(kept_disks(place, name) in ([disks] if place in places else [disks, None])
+               for place in places | former_places):
+            return True
+        time.sleep(0.02)
+    for place in places | former_places:
+        outdate_unless_of(*place, name, disks)
+    return False
+
+
 @contextlib.contextmanager
-def paused(mountpoint: str, uuid: str) -> Iterator[None]:
+def switching(mountpoint: str, uuid: str, image: str) -> Iterator[None]:
+    """The guest is paused while it leaves `image`, and until that has been written down."""
+    former_places = places_of([image])
     with board_part(mountpoint, "frozen") as directory:
-        if virsh("domstate", uuid) != "running\n\n":
-            yield
-            return
         mark = directory / f"{uuid}.paused"
         while (lock := try_lock(mark, os.O_CREAT)) is None:  # a backup holds it
             time.sleep(0.2)
+        was_running = virsh("domstate", uuid) != "paused\n\n"
         try:
-            order("suspend", uuid)
+            if was_running:
+                order("suspend", uuid)
             yield
+            is_kept = wait_until_kept(uuid, former_places)
         finally:
-            if release(uuid, "paused"):
+            if not was_running or release(uuid, "paused"):
                 mark.unlink()
             os.close(lock)
+    if not is_kept:
+        raise OSError(NOT_KEPT)
 
 
 def divert(mountpoint: str, uuid: str, image: str, overlay: str) -> None:
@@ -118,7 +154,7 @@ def divert(mountpoint: str, uuid: str, image: str, overlay: str) -> None:
         if target.attrib["dev"] == name:
             disk.set("snapshot", "external")
             ElementTree.SubElement(disk, "source", file=overlay)
-    with paused(mountpoint, uuid):
+    with switching(mountpoint, uuid, image):
         order("snapshot-create", uuid, "/dev/stdin", "--disk-only", "--no-metadata", "--atomic",
               given=ElementTree.tostring(request))
     answer({})
@@ -159,13 +195,17 @@ def mirror(mountpoint: str, uuid: str, overlay: str, copy: str) -> None:
             raise OSError(f"cannot resize {copy}")
     order("blockcopy", uuid, name, "--dest", copy, "--format", kind, "--shallow", "--reuse-external",
           "--transient-job", "--synchronous-writes")
+    note = os.getxattr(copy, MIRRORED)
     try:
         wait_until_mirrored(uuid, overlay)
-        with paused(mountpoint, uuid):
+        with switching(mountpoint, uuid, overlay):
+            os.removexattr(copy, MIRRORED)
             order("blockjob", uuid, name, "--pivot")
     except OSError:
         with contextlib.suppress(OSError):
             end_job(uuid, overlay)
+            require_disk(uuid, overlay)  # so the guest has never had the copy
+            os.setxattr(copy, MIRRORED, note)
         raise
     answer({})
 
@@ -174,15 +214,8 @@ def names_any(domain: Element, paths: list[str]) -> bool:
     return any(os.path.realpath(path) in paths for path in images_of(domain) + other_paths_of(domain))
 
 
-def is_kept_without(place: list[str], name: str, old: list[str], must_be_kept: bool) -> bool:
-    try:
-        return not names_any(ElementTree.parse(Path(place[0], DIRECTORY, place[1], name + KEPT)).getroot(), old)
-    except (OSError, ElementTree.ParseError):
-        return not must_be_kept
-
-
-def redefine(uuid: str, image: str, overlay: str, copy: str, source: list[str], target: list[str]) -> None:
-    """Returns once no definition of this host names the old files. A volume is a mountpoint and our name there."""
+def redefine(uuid: str, image: str, overlay: str, copy: str) -> None:
+    """Returns once no definition of this host names the old files."""
     leave_the_command()
     old = [image, overlay]
     if (xml := lasting_xml(uuid)) and image in written_by(ElementTree.fromstring(xml)):
@@ -192,14 +225,8 @@ def redefine(uuid: str, image: str, overlay: str, copy: str, source: list[str], 
             order("define", "/dev/stdin", given=os.fsencode(xml))
     if (xml := lasting_xml(uuid)) and names_any(ElementTree.fromstring(xml), old):
         raise OSError("its definition still names the old file; edit that, and run this again")
-    deadline = time.monotonic() + SETTLING_SECONDS
-    while live := [domain for domain in running_here() if domain.findtext("uuid") == uuid]:
-        name = live[0].findtext("name", "")
-        if is_kept_without(source, name, old, False) and is_kept_without(target, name, old, True):
-            break
-        if time.monotonic() > deadline:
-            raise OSError("its new XML has not been kept on the volumes; run this again")
-        time.sleep(0.1)
+    if not wait_until_kept(uuid, places_of([image])):
+        raise OSError(NOT_KEPT)
     answer({})
 
 

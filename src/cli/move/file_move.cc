@@ -15,7 +15,8 @@ namespace {
 using backup::ask_hook;
 using backup::is_taken;
 
-// On the copy: "VOLUME-INODE" of its source, and whether QEMU's mirror has been let at it.
+// On the copy: "VOLUME-INODE" of its source, and that only QEMU's mirror can have written it. The
+// hook removes the second before the guest gets the copy.
 constexpr const char *copy_xattr = "trusted.atsfs.copy_of", *mirror_xattr = "trusted.atsfs.mirror";
 // On the source: its name before it was hidden, and that its deletion has been decided.
 constexpr const char *name_xattr = "trusted.atsfs.former_name",
@@ -104,6 +105,7 @@ class Mover {
       TRY(go_back_to_the_draft(vm));
       TRY(vm.runs && (vm.has_source || vm.has_overlay) ? switch_the_guest(vm) : switch_at_rest());
     }
+    removexattr(target_.c_str(), mirror_xattr);
     TRY(hold_the_unchanged_source());
     TRY(adopt());
     if (move_.vm) TRY(redefine());
@@ -195,18 +197,12 @@ class Mover {
     ASSIGN(const auto disk, backup::disk_identity(*source_.volume, source_.place, source.number()));
     if (!backup::is_of_a_small_file(disk))
       TRY(backup::keep_disk_identity(context_.to, target.number(), disk));
-    if (fremovexattr(target.number(), mirror_xattr) != 0 && errno != ENODATA)
-      return fail_with_errno(Code::io, "cannot change {}", target_.string());
     return source_.is_protected ? backup::run_atsfs({"protect", target_}) : ok();
   }
 
   Status redefine() const {
     Json order = request();
-    order.update(
-        {{"image", source_.path().string()},
-         {"copy", target_.string()},
-         {"source", Json::array({source_.volume->mountpoint.string(), source_.volume->host})},
-         {"target", Json::array({context_.to.mountpoint.string(), context_.to.host})}});
+    order.update({{"image", source_.path().string()}, {"copy", target_.string()}});
     TRY(ask_hook("move-redefine", order));
     return ok();
   }
