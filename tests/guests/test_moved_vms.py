@@ -168,7 +168,7 @@ def test_a_host_that_dies_in_a_move_loses_no_write(make_site, stop):
         lab.atsfs("evict", lab.hosts[1].mount, "h0")
     recovery = site.atsfs(heir, "vm", "recover", site.new if stop == "after pivot" else site.old, "h0", check=False)
     if recovery.returncode:  # the mirror had only just got its file
-        assert stop == "after blockcopy" and "was given a file on another volume" in recovery.stdout
+        assert stop == "after blockcopy" and "after its XML was kept" in recovery.stdout
         heir.virsh("define", site.source.with_name(".domains") / "h0/guest.xml")
         heir.virsh("start", "guest")
     site.atsfs(heir, "move", site.old, site.new, "--vm", "guest")

@@ -295,7 +295,7 @@ def test_a_backup_that_is_delayed_cannot_prune_a_later_one(make_site, tmp_path):
     (note := site.source / "nvram").write_text("old")
     site.run("--keep", "1")
     ssh = Path(site.address[2])
-    hold_up = f"""read -r a; echo "$a"; read -r b; echo "$b"; read -r c; touch {gate}
+    hold_up = f"""read -r a; echo "$a"; read -r b || exit; echo "$b"; read -r c; touch {gate}
         while [ -e {gate} ]; do sleep 0.05; done; echo "$c"; exec cat"""
     ssh.write_text(ssh.read_text().replace("shift\n", f"""shift
 [ -z "$DELAY" ] || {{ bash -c '{hold_up}' | {site.run_command()[0]} backup serve; exit; }}
@@ -336,7 +336,7 @@ def test_a_job_prunes_only_by_the_rules_of_all_that_have_the_disk(make_site):
     image, tenant = image_in(site, "acme/web.raw"), Site(site.source / "acme", site.destination)
     for _ in range(3):
         tenant.run("--keep", "4")
-    site.run("--keep", "1")
+        site.run("--keep", "1")
     assert len(site.list()) == 4
     backup("stop", tenant.source, "--to", *site.address)
     os.truncate(image, 0)  # it stays the same disk

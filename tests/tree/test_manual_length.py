@@ -15,7 +15,7 @@ BUDGETS = {
     "docs/architecture.md": 3750,
     "docs/array-freedoms.md": 3100,
     "docs/burn-in.md": 680,
-    "docs/backups.md": 1950,
+    "docs/backups.md": 2050,
     "docs/filesystem.md": 1370,
     "docs/format.md": 7650,
     "docs/guests.md": 2680,

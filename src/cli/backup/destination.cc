@@ -130,10 +130,8 @@ Status Destination::put(const std::string& disk, const Backup& backup, const Ori
 }
 
 Result<std::vector<std::string>> Destination::commit(const std::map<std::string, uint64_t>& disks,
-                                                     const std::string& job,
-                                                     const std::string& keep) {
-  ASSIGN(const Json answer,
-         call({{"command", "commit"}, {"disks", disks}, {"job", job}, {"keep", keep}}));
+                                                     const Rules& rules) {
+  ASSIGN(const Json answer, call({{"command", "commit"}, {"disks", disks}, {"rules", rules}}));
   return convert<std::vector<std::string>>(answer);
 }
 

@@ -2,7 +2,7 @@
 // after any failure in the middle of a stream.
 #pragma once
 
-#include "cli/backup/record.h"
+#include "cli/backup/keep_rule.h"
 #include "cli/backup/streams.h"
 #include "cli/backup/wire.h"
 
@@ -46,7 +46,7 @@ class Destination {
   // Notes which backups are whole, and prunes. `disks` has the newest of each. Returns what went
   // wrong with the pruning.
   Result<std::vector<std::string>> commit(const std::map<std::string, uint64_t>& disks,
-                                          const std::string& job, const std::string& keep);
+                                          const Rules& rules);
   // As Store::read(). `use` must read the stream to its end, or fail.
   Status get(const std::string& disk, uint64_t identity, bool from_origin,
              const std::function<Status(Stream&)>& use);

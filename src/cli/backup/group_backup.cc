@@ -52,7 +52,7 @@ class GroupBackup {
       if (sent) arrived[member.disk.identity] = member.backup.identity;
     }
     if (!arrived.empty()) {
-      const auto problems = destination_.commit(arrived, order_.job.id, order_.job.keep);
+      const auto problems = destination_.commit(arrived, order_.rules);
       if (problems) std::ranges::copy(*problems, std::back_inserter(result_.warnings));
       if (status && !problems) status = fail(problems.error());
     }
@@ -81,9 +81,10 @@ class GroupBackup {
     const OpenDisk& disk = member.disk;
     ASSIGN(DiskRecord record, destination_.describe(disk.identity));
     // A new rule may be what makes room for this backup.
-    if (const std::string& keep = order_.job.keep;
-        !record.backups.empty() && !keep.empty() && keep != record.rules[order_.job.id]) {
-      TRY(destination_.commit({{disk.identity, record.newest()}}, order_.job.id, keep));
+    DiskRecord pruned = record;
+    ASSIGN(const bool has_too_many, drop_expired(pruned, order_.rules));
+    if (has_too_many) {
+      TRY(destination_.commit({{disk.identity, record.newest()}}, order_.rules));
       ASSIGN(record, destination_.describe(disk.identity));
     }
     member.backup.follows = record.newest();
@@ -231,7 +232,11 @@ class GroupBackup {
 
   Status put_beginning(const std::string& disk, const Backup& backup,
                        const ListedSnapshot& snapshot, const std::optional<Origin>& origin) {
-    if (origin) TRY(send_origin(*origin));
+    const Status sent = origin ? send_origin(*origin) : ok();
+    // It may be a backup's own snapshot, which this very round has deleted.
+    if (!sent && origin && failed_with(find_snapshot(origin->snapshot.path()), Code::not_found))
+      return fail(Code::stale, "its origin has been deleted meanwhile");
+    TRY(sent);
     auto open = [&] {
       if (!origin) return stream_of_snapshot(snapshot, std::nullopt);
       Result<Stream> stream = stream_of_snapshot(snapshot, origin->snapshot);

@@ -19,6 +19,7 @@ struct GroupOrder {
   const Grouping& grouping;
   const Group& group;
   const std::vector<OpenDisk>& disks;
+  Rules rules;
   bool is_written = false;  // some host holds one of them
   bool can_wait = false;    // for a migration to end
   std::function<void(size_t)> count_bytes;

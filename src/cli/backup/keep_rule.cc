@@ -84,4 +84,18 @@ std::set<uint64_t> KeepRule::choose(const std::vector<Backup>& backups) const {
   return kept;
 }
 
+Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
+  if (rules.empty()) return false;
+  std::set<uint64_t> kept;
+  for (const auto& [job, text] : rules) {
+    ASSIGN(const KeepRule rule, KeepRule::parse(text.empty() ? "all" : text));
+    std::vector<Backup> its = record.backups;
+    std::erase_if(its,
+                  [&](const Backup& one) { return one.job != job && rules.contains(one.job); });
+    kept.merge(rule.choose(its));
+  }
+  return std::erase_if(record.backups,
+                       [&](const Backup& one) { return !kept.contains(one.identity); }) > 0;
+}
+
 }  // namespace atsfs::cli::backup

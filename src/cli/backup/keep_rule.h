@@ -25,4 +25,11 @@ class KeepRule {
   std::map<char, uint32_t> counts_;  // by unit
 };
 
+// Of every job that brings a disk to one destination, by its id. An empty rule keeps all.
+using Rules = std::map<std::string, std::string>;
+
+// Each job's rule chooses among its own backups, and those of jobs that no longer have the disk.
+// Returns whether any has gone from the record.
+Result<bool> drop_expired(DiskRecord& record, const Rules& rules);
+
 }  // namespace atsfs::cli::backup

@@ -4,7 +4,6 @@
 // leaves the record before its data is removed.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -73,8 +72,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backup, identity, name, time, ho
 struct DiskRecord {
   std::string disk;             // letters, digits and `-`
   std::vector<Backup> backups;  // as they arrived
-  std::map<std::string, std::string>
-      rules;  // by job. Each counts while a backup of its job is left
   OriginFacts origin;
 
   const Backup* find(uint64_t identity) const {
@@ -84,6 +81,6 @@ struct DiskRecord {
   uint64_t newest() const { return backups.empty() ? 0 : backups.back().identity; }
   bool is_of_an_origin() const { return disk.starts_with("origin-"); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, disk, backups, rules, origin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, disk, backups, origin)
 
 }  // namespace atsfs::cli::backup

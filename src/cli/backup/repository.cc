@@ -194,8 +194,7 @@ class Repository {
   Result<Json> commit(const Json& request) {
     using Newest = std::map<std::string, uint64_t>;
     ASSIGN(const Newest disks, field<Newest>(request, "disks"));
-    ASSIGN(const auto keep, field<std::string>(request, "keep"));
-    ASSIGN(const auto job, field<std::string>(request, "job"));
+    ASSIGN(const auto rules, field<Rules>(request, "rules"));
     std::vector<Claim> claims;
     std::vector<DiskRecord> records;
     for (const auto& [disk, newest] : disks) {
@@ -207,15 +206,14 @@ class Repository {
         return fail(Code::stale, "another backup of it has arrived meanwhile");
     }
     for (DiskRecord& record : records) {
-      bool has_changed = !keep.empty() && std::exchange(record.rules[job], keep) != keep;
+      bool has_changed = false;
       for (Backup& backup : record.backups) {
         if (backup.is_whole) continue;
         ASSIGN(backup.is_whole, has_arrived_whole(backup, record.disk));
         has_changed |= backup.is_whole;
       }
-      if (records.size() == 1 &&
-          !keep.empty()) {  // it has no fellow to wait for, so one write does for both
-        ASSIGN(const bool has_fewer, drop_expired(record, job));
+      if (records.size() == 1) {  // it has no fellow to wait for, so one write does for both
+        ASSIGN(const bool has_fewer, drop_expired(record, rules));
         has_changed |= has_fewer;
       }
       // A full destination must be able to make room. What goes then counts as missing.
@@ -226,27 +224,14 @@ class Repository {
     }
     Json problems = Json::array();
     for (DiskRecord& record : records) {
-      if (const Status pruned = keep.empty() ? ok() : prune(record, job); !pruned)
+      if (const Status pruned = prune(record, rules); !pruned)
         problems.push_back("cannot prune: " + pruned.error().message);
     }
     return problems;
   }
 
-  static Result<bool> drop_expired(DiskRecord& record, const std::string& job) {
-    std::erase_if(record.rules, [&](const auto& rule) {
-      return rule.first != job && std::ranges::count(record.backups, rule.first, &Backup::job) == 0;
-    });
-    std::set<uint64_t> kept;
-    for (const auto& [owner, text] : record.rules) {
-      ASSIGN(const KeepRule rule, KeepRule::parse(text));
-      kept.merge(rule.choose(record.backups));
-    }
-    return std::erase_if(record.backups,
-                         [&](const Backup& one) { return !kept.contains(one.identity); }) > 0;
-  }
-
-  Status prune(DiskRecord& record, const std::string& job) const {
-    ASSIGN(const bool has_fewer, drop_expired(record, job));
+  Status prune(DiskRecord& record, const Rules& rules) const {
+    ASSIGN(const bool has_fewer, drop_expired(record, rules));
     if (has_fewer) TRY(save(record));
     return record.backups.empty() ? ok() : store_->prune(record);
   }

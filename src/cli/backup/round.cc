@@ -174,19 +174,37 @@ class RoundWork {
     return is_written;
   }
 
-  Result<bool> claim(const OpenDisk& disk, std::vector<Claim>& claims) {
-    std::shared_ptr<const JobBoard> other;
-    if (disk.source.volume->id != volume_->id) {
-      const std::scoped_lock lock(mutex_);
-      auto& kept = other_boards_[disk.source.volume->id];
-      if (!kept) {
-        ASSIGN(kept, JobBoard::of(*disk.source.volume, true));
-      }
-      other = kept;
+  Result<const JobBoard*> board_of(const SourceVolume& volume) {
+    if (volume.id == volume_->id) return &board_;
+    const std::scoped_lock lock(mutex_);
+    auto& kept = other_boards_[volume.id];
+    if (!kept) {
+      ASSIGN(kept, JobBoard::of(volume, true));
     }
-    ASSIGN(std::optional<Claim> held, (other ? *other : board_).claim_disk(job_, disk.identity));
+    return kept.get();
+  }
+
+  Result<bool> claim(const OpenDisk& disk, std::vector<Claim>& claims) {
+    ASSIGN(const JobBoard* const board, board_of(*disk.source.volume));
+    ASSIGN(std::optional<Claim> held, board->claim_disk(job_, disk.identity));
     if (held) claims.push_back(std::move(*held));
     return held.has_value();
+  }
+
+  Result<Rules> rules_for(const Group& group) {
+    Rules rules;
+    for (const SourceFile& file : group.files) {
+      ASSIGN(const JobBoard* const board, board_of(*file.volume));
+      ASSIGN(const std::vector<Job> jobs, board->jobs());
+      const auto& places = grouping_.surveys.at(file.volume->id)->places;
+      for (const Job& job : jobs) {
+        const auto directory = places.find(FileId::from_inode_number(job.directory));
+        if (job.destination == job_.destination && directory != places.end() &&
+            is_within(file.place, directory->second))
+          rules[job.id] = job.keep;
+      }
+    }
+    return rules;
   }
 
   Result<Outcome> take(const Group& group, Destination& destination, std::vector<OpenDisk>& disks,
@@ -212,11 +230,13 @@ class RoundWork {
     const Result<Job> latest = board_.job(job_.id);
     if (failed_with(latest, Code::not_found)) return Outcome::busy;
     TRY(latest);
+    ASSIGN(Rules rules, rules_for(group));
     const GroupOrder order{.job = *latest,
                            .volume = *volume_,
                            .grouping = grouping_,
                            .group = group,
                            .disks = disks,
+                           .rules = std::move(rules),
                            .is_written = is_written,
                            .can_wait = changes_of(group) < most_patient_changes,
                            .count_bytes = std::bind_front(&Meter::add_bytes, &meter_)};
