@@ -15,7 +15,8 @@ namespace {
 using backup::ask_hook;
 using backup::is_taken;
 
-// On the copy: "VOLUME-INODE" of its source, and whether QEMU's mirror has been let at it.
+// On the copy: "VOLUME-INODE" of its source, and that only QEMU's mirror can have written it. The
+// hook removes the second before the guest gets the copy.
 constexpr const char *copy_xattr = "trusted.atsfs.copy_of", *mirror_xattr = "trusted.atsfs.mirror";
 // On the source: its name before it was hidden, and that its deletion has been decided.
 constexpr const char *name_xattr = "trusted.atsfs.former_name",
@@ -104,6 +105,7 @@ class Mover {
       TRY(go_back_to_the_draft(vm));
       TRY(vm.runs && (vm.has_source || vm.has_overlay) ? switch_the_guest(vm) : switch_at_rest());
     }
+    removexattr(target_.c_str(), mirror_xattr);
     TRY(hold_the_unchanged_source());
     TRY(adopt());
     if (move_.vm) TRY(redefine());
@@ -195,18 +197,12 @@ class Mover {
     ASSIGN(const auto disk, backup::disk_identity(*source_.volume, source_.place, source.number()));
     if (!backup::is_of_a_small_file(disk))
       TRY(backup::keep_disk_identity(context_.to, target.number(), disk));
-    if (fremovexattr(target.number(), mirror_xattr) != 0 && errno != ENODATA)
-      return fail_with_errno(Code::io, "cannot change {}", target_.string());
     return source_.is_protected ? backup::run_atsfs({"protect", target_}) : ok();
   }
 
   Status redefine() const {
     Json order = request();
-    order.update(
-        {{"image", source_.path().string()},
-         {"copy", target_.string()},
-         {"source", Json::array({source_.volume->mountpoint.string(), source_.volume->host})},
-         {"target", Json::array({context_.to.mountpoint.string(), context_.to.host})}});
+    order.update({{"image", source_.path().string()}, {"copy", target_.string()}});
     TRY(ask_hook("move-redefine", order));
     return ok();
   }
@@ -241,6 +237,7 @@ class Mover {
     TRY(remove_overlay());
     TRY(source_.open());
     TRY(check_is_spare(path));
+    removexattr(path.c_str(), moved_xattr);
     TRY(set_note(path, name_xattr, path.filename()));
     if (source_.is_protected) TRY(backup::run_atsfs({"unprotect", path}));
     TRY(rename_to_a_free_name(path, hidden));
@@ -266,9 +263,13 @@ class Mover {
   LockedFile held_;
 };
 
+Status check_is_still_there(const backup::SourceFile& file) {
+  TRY(file.open());
+  return ok();
+}
+
 Result<backup::Claim> claim(const FileMove& move, const MoveContext& context) {
-  ASSIGN(auto held,
-         context.board.claim("move-" + identity_of(*move.source.volume, move.source.id)));
+  ASSIGN(auto held, claim_move(context.board, *move.source.volume, move.source.id));
   if (!held) return fail(Code::busy, "another command is moving it");
   return std::move(*held);
 }
@@ -278,6 +279,11 @@ Result<backup::Claim> claim(const FileMove& move, const MoveContext& context) {
 fs::path FileMove::draft() const {
   return target.parent_path() / fmt::format("{}moving-{}", backup::unfinished_prefix,
                                             identity_of(*source.volume, source.id));
+}
+
+Result<std::optional<backup::Claim>> claim_move(const backup::JobBoard& board,
+                                                const backup::SourceVolume& volume, FileId source) {
+  return board.claim("move-" + identity_of(volume, source));
 }
 
 bool is_copy_of(const backup::SourceVolume& volume, FileId source, const fs::path& target) {
@@ -320,6 +326,10 @@ Status prepare_template(const FileMove& move, const MoveContext& context) {
 
 Status move_file(const FileMove& move, const MoveContext& context) {
   ASSIGN(const backup::Claim held, claim(move, context));
+  const Status source = check_is_still_there(move.source);
+  const bool has_another_moved_it = failed_with(source, Code::stale) &&
+                                    is_copy_of(*move.source.volume, move.source.id, move.target);
+  if (!source) return has_another_moved_it ? ok() : fail(source.error());
   return Mover(move, context).run();
 }
 
