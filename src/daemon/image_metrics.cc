@@ -52,7 +52,7 @@ std::vector<MetricFamily> ImageMetrics::families() {
   MetricFamily held{"atsfs_image_held_seconds_total",
                     "Time for which its share of a busy array did so", MetricType::Counter};
   MetricFamily quota{"atsfs_quota_bytes", "A directory's quota", MetricType::Gauge};
-  MetricFamily used{"atsfs_quota_used_bytes", "What it uses, as far as this host knows",
+  MetricFamily used{"atsfs_quota_used_bytes", "What it used when this host last counted",
                     MetricType::Gauge};
   const Instant now = host_.loop().now();
   std::vector<FileId> to_name;

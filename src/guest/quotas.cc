@@ -239,7 +239,7 @@ Task<> Quotas::count(FileId directory, Account& account) {
   if (const Result<uint64_t> quota = co_await read_quota(*volume, directory))
     account.limit = *quota != 0 ? *quota / block_bytes : no_limit;
 
-  if (used) account.used_less_taken = *used / block_bytes - taken_before;
+  if (used) account.used_bytes = *used;
   account.room = used ? account.limit - std::min(account.limit, *used / block_bytes) : used;
   if (const uint64_t room = account.room.value_or(0); room > 0) {
     const uint64_t credit =
@@ -263,10 +263,8 @@ std::vector<Quotas::Reading> Quotas::readings() const {
   }
   std::vector<Reading> readings;
   for (const auto& [directory, account] : accounts_) {
-    if (!in_use.contains(directory) || !account.used_less_taken || account.limit == no_limit)
-      continue;
-    readings.push_back({directory, account.limit * block_bytes,
-                        (*account.used_less_taken + account.taken) * block_bytes});
+    if (!in_use.contains(directory) || !account.used_bytes || account.limit == no_limit) continue;
+    readings.push_back({directory, account.limit * block_bytes, *account.used_bytes});
   }
   return readings;
 }

@@ -53,20 +53,20 @@ class Quotas final : public GrowthGate {
     uint64_t limit_bytes, used_bytes;
   };
   // Of the directories in which this host has a file open, and has had one grow. The use is by the
-  // last count, and what this host has taken since.
+  // last count, and counts come more often as the room shrinks.
   std::vector<Reading> readings() const;
 
  private:
   struct Account {
-    uint64_t limit = 0;                       // in blocks, like the rest
-    uint64_t credit = 0, low = 0;             // it is counted again once `credit` is down to `low`
-    uint64_t taken = 0;                       // ever
-    uint64_t begun = 0, ended = 0;            // counts
-    Result<uint64_t> room = 0;                // by the last
-    Instant rests_until;                      // after one that found no room
-    bool is_resting = false;                  // the count that has begun has read nothing yet
-    std::set<FileId> grown;                   // since the last began
-    std::optional<uint64_t> used_less_taken;  // by the last that succeeded; it may wrap
+    uint64_t limit = 0;                  // in blocks, like the rest
+    uint64_t credit = 0, low = 0;        // it is counted again once `credit` is down to `low`
+    uint64_t taken = 0;                  // ever
+    uint64_t begun = 0, ended = 0;       // counts
+    Result<uint64_t> room = 0;           // by the last
+    Instant rests_until;                 // after one that found no room
+    bool is_resting = false;             // the count that has begun has read nothing yet
+    std::set<FileId> grown;              // since the last began
+    std::optional<uint64_t> used_bytes;  // by the last that succeeded
   };
 
   struct Assignment {
