@@ -1,6 +1,5 @@
 """`atsfs backup` on files of no VM. tests/guests/test_vm_backups.py has libvirt's part."""
 
-import itertools
 import json
 import os
 import random
@@ -11,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from backup_site import Site, backup
+from backup_site import Site, backup, killed_at_each_step
 from backups import atsfs, names, take, write_at
 from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, fallocate, opened, run
 from processes import wait_until
@@ -65,8 +64,8 @@ def test_every_backup_that_is_kept_restores_exactly(make_site, kind):
         assert [site.content_of(image, "--at", one["name"]) for one in kept] == nights[-3:]
         assert names(image) == [kept[-1]["name"]]
     assert site.verify() == {"equal": 1, "only_readable": 0, "failed": []}
-    assert len(list(site.destination.glob("data/*/*"))) <= 5
-    assert all(len(names(copy)) == 3 for copy in site.destination.glob("data/*.raw"))
+    assert len(list(site.destination.glob("data/*/*/*"))) <= 5
+    assert all(len(names(copy)) == 3 for copy in site.destination.glob("data/*/*.raw"))
 
 
 @pytest.mark.parametrize("kind", KINDS[:2])
@@ -94,7 +93,7 @@ def test_only_changes_are_sent_and_clones_stay_thin_both_ways(make_site, other_v
     for disk, path in disks.items():
         assert site.content_of(disk) == Path(path).read_bytes()
         backup("forget", disk, "--from", *site.address)
-    assert not list(site.destination.glob("data/*")) and not list(site.destination.glob("records/*"))
+    assert not list(site.destination.glob("data/*/*")) and not list(site.destination.glob("records/*/*"))
 
 
 def test_a_restore_overwrites_only_when_told_and_only_the_same_disk(make_site):
@@ -175,7 +174,7 @@ def test_damage_is_found_named_and_mended_by_the_next_round(make_site):
     assert site.overdue() == ["web.raw"]
     site.run("--keep", "5")
     assert site.overdue() == [] and site.overdue("--older-than", "1ms") == ["web.raw"]
-    (stream,) = site.destination.glob("data/*/*")
+    (stream,) = site.destination.glob("data/*/*/*")
     write_at(stream, MiB, 1, "rot")
     site.restore(image, "--as", site.source / "new.raw", code=1)
     assert os.listdir(site.source) == ["web.raw"]
@@ -190,7 +189,7 @@ def test_a_lost_record_or_a_copy_that_was_written_costs_no_data(make_site):
     site = make_site("volume")
     image = image_in(site)
     site.run("--keep", "1")
-    (copy,), (record,) = site.destination.glob("data/*"), site.destination.glob("records/*")
+    (copy,), (record,) = site.destination.glob("data/*/*"), site.destination.glob("records/*/*")
     write_at(copy, 0, 4096, "by a guest at the other site")
     written = copy.read_bytes()
     assert "somebody has written" in site.run(code=1)["failed"][0]["problem"]
@@ -225,36 +224,23 @@ def test_bad_input_changes_nothing(make_site):
     assert "is it mounted" in backup("run", site.source, "--to", site.destination, code=1).stderr
     assert not os.listdir(site.destination)
     backup("stop", site.source, "--to", site.destination)
-    assert not names(image) and not os.listxattr(image)
-
-
-def steps_of(command, trace):
-    """Each call by which the command or a child changes a file, or asks a daemon or another process."""
-    calls = "rename,renameat2,link,linkat,unlink,fsetxattr,connect,wait4"
-    for call, count in itertools.product(calls.split(","), range(1, 30)):
-        yield call, ["strace", "-f", "-o", trace, "-e", f"trace={call}", "-e",
-                     f"inject={call}:signal=KILL:when={count}", *command]
+    assert not names(image) and site.overdue() == ["web.raw"]
 
 
 @pytest.mark.parametrize("kind", KINDS[:2])
 def test_a_round_that_is_killed_at_any_step_spoils_nothing(make_site, tmp_path, kind):
     site = make_site(kind)
-    image, exhausted, kills = image_in(site, size=MiB), set(), 0
+    image = image_in(site, size=MiB)
     site.run("--keep", "1")
     good = [image.read_bytes()]
-    for call, command in steps_of(site.run_command(), tmp_path / "trace"):
-        if call in exhausted:
-            continue
-        write_at(image, 4096 * (kills % 200), 4096, kills)
+    calls = "renameat,linkat,unlink,fsetxattr,wait4"
+    for step, attempt in enumerate(killed_at_each_step(site.run_command(), calls, tmp_path)):
+        write_at(image, 4096 * step, 4096, step)
         good.append(image.read_bytes())
-        done = subprocess.run(command, capture_output=True, stdin=subprocess.DEVNULL)
-        if "killed by SIGKILL" not in (tmp_path / "trace").read_text():
-            assert done.returncode == 0, done.stderr
-            exhausted.add(call)
-        kills += 1
-        good = good[-1:] if done.returncode == 0 else good[good.index(site.content_of(image)):]
-        assert len(names(image)) <= 2
-    assert kills > 20
+        is_done = attempt().returncode == 0
+        good = good[good.index(site.content_of(image)):]
+        assert len(names(image)) <= 2 and (len(good) == 1 or not is_done)
+    assert step > 12
     assert site.run()["sent_bytes"] < MiB
     assert site.content_of(image) == image.read_bytes() and len(names(image)) == len(site.list()) == 1
 

@@ -49,10 +49,10 @@ class Repository {
 
  private:
   fs::path record_path(const std::string& disk) const {
-    return directory_ / "records" / (disk + ".json");
+    return spread(directory_ / "records", disk, ".json");
   }
   Result<Claim> claim(const std::string& disk) const {
-    return Claim::wait_for(directory_ / "locks" / disk);
+    return Claim::wait_for(spread(directory_ / "locks", disk));
   }
   Status save(const DiskRecord& record) const {
     return write_document(record_path(record.disk), record);
@@ -118,8 +118,23 @@ class Repository {
     return Json(record);
   }
 
+  // Also those that have lost their record.
+  Result<std::set<std::string>> all_disks() const {
+    std::set<std::string> disks;
+    for (const fs::path& top : {directory_ / "records", directory_ / "data"}) {
+      ASSIGN(const std::vector<std::string> parts, names_in(top));
+      for (const std::string& part : parts) {
+        ASSIGN(const std::vector<std::string> names, names_in(top / part));
+        for (const fs::path name : names) {
+          if (disk_in(name.stem().string())) disks.insert(name.stem());
+        }
+      }
+    }
+    return disks;
+  }
+
   Result<Json> list() const {
-    ASSIGN(const std::vector<std::string> names, names_in(directory_ / "records"));
+    ASSIGN(const std::set<std::string> disks, all_disks());
     Json records = Json::array(), problems = Json::array();
     Pipeline<Result<DiskRecord>> loads;
     auto take = [&] {
@@ -128,10 +143,9 @@ class Repository {
       for (Backup& backup : record->backups) backup.vm.xml.clear();
       records.push_back(*record);
     };
-    for (const fs::path name : names) {
-      if (name.extension() != ".json") continue;
+    for (const std::string& disk : disks) {
       while (loads.is_full()) take();
-      loads.add(0, std::bind_front(&Repository::load, this, name.stem().string()));
+      loads.add(0, std::bind_front(&Repository::load, this, disk));
     }
     while (!loads.is_empty()) take();
     return Json{{"records", records}, {"problems", problems}};
@@ -144,6 +158,9 @@ class Repository {
     ASSIGN(DiskRecord record, load(disk));
     const Backup* const there = record.find(backup.identity);
     if (there && there->is_sound()) return Json{{"is_wanted", false}};
+    // Or one that was delayed would count as the newest, and prune a later one.
+    if (!record.is_of_an_origin() && record.newest() != backup.follows)
+      return fail(Code::stale, "another backup of it has arrived meanwhile");
     std::erase_if(record.backups,
                   [&](const Backup& one) { return one.identity == backup.identity; });
     TRY(wire_.send({{"result", {{"is_wanted", true}}}}));
@@ -154,6 +171,7 @@ class Repository {
         (stream.header.is_of_a_clone && stream.header.base_identity.value != origin.identity))
       return fail(Code::invalid, "the stream is not the one that was announced");
     if (stream.header.is_of_a_clone) record.origin = origin;
+    if (record.backups.empty()) TRY(make_parent(record_path(disk)));
     record.backups.push_back(backup);
     TRY(save(record));
     TRY(store_->add(record, stream));
@@ -174,41 +192,63 @@ class Repository {
 
   // Nothing is pruned until every disk has its marks.
   Result<Json> commit(const Json& request) {
-    ASSIGN(const auto disks, field<std::set<std::string>>(request, "disks"));
+    using Newest = std::map<std::string, uint64_t>;
+    ASSIGN(const Newest disks, field<Newest>(request, "disks"));
     ASSIGN(const auto keep, field<std::string>(request, "keep"));
+    ASSIGN(const auto job, field<std::string>(request, "job"));
     std::vector<Claim> claims;
     std::vector<DiskRecord> records;
-    for (const std::string& disk : disks) {
+    for (const auto& [disk, newest] : disks) {
       TRY(disk_in(disk));
       ASSIGN(Claim held, claim(disk));
       claims.push_back(std::move(held));
       ASSIGN(records.emplace_back(), load(disk));
+      if (records.back().newest() != newest)
+        return fail(Code::stale, "another backup of it has arrived meanwhile");
     }
     for (DiskRecord& record : records) {
-      bool has_changed = !keep.empty() && std::exchange(record.keep, keep) != keep;
+      bool has_changed = !keep.empty() && std::exchange(record.rules[job], keep) != keep;
       for (Backup& backup : record.backups) {
         if (backup.is_whole) continue;
         ASSIGN(backup.is_whole, has_arrived_whole(backup, record.disk));
         has_changed |= backup.is_whole;
       }
-      if (has_changed) TRY(save(record));
+      if (records.size() == 1 &&
+          !keep.empty()) {  // it has no fellow to wait for, so one write does for both
+        ASSIGN(const bool has_fewer, drop_expired(record, job));
+        has_changed |= has_fewer;
+      }
+      // A full destination must be able to make room. What goes then counts as missing.
+      if (has_changed && !save(record)) {
+        if (records.size() == 1) TRY(store_->prune(record));
+        TRY(save(record));
+      }
     }
     Json problems = Json::array();
     for (DiskRecord& record : records) {
-      if (const Status pruned = prune(record); !pruned)
+      if (const Status pruned = keep.empty() ? ok() : prune(record, job); !pruned)
         problems.push_back("cannot prune: " + pruned.error().message);
     }
     return problems;
   }
 
-  Status prune(DiskRecord& record) const {
-    ASSIGN(const KeepRule rule, KeepRule::parse(record.keep.empty() ? "all" : record.keep));
-    const std::set<uint64_t> kept = rule.choose(record.backups);
-    if (kept.empty()) return ok();
-    if (std::erase_if(record.backups,
-                      [&](const Backup& one) { return !kept.contains(one.identity); }) > 0)
-      TRY(save(record));
-    return store_->prune(record);
+  static Result<bool> drop_expired(DiskRecord& record, const std::string& job) {
+    std::erase_if(record.rules, [&](const auto& rule) {
+      return rule.first != job && std::ranges::count(record.backups, rule.first, &Backup::job) == 0;
+    });
+    std::set<uint64_t> kept;
+    for (const auto& [owner, text] : record.rules) {
+      ASSIGN(const KeepRule rule, KeepRule::parse(text));
+      kept.merge(rule.choose(record.backups));
+    }
+    return std::erase_if(record.backups,
+                         [&](const Backup& one) { return !kept.contains(one.identity); }) > 0;
+  }
+
+  Status prune(DiskRecord& record, const std::string& job) const {
+    ASSIGN(const bool has_fewer, drop_expired(record, job));
+    if (has_fewer) TRY(save(record));
+    return record.backups.empty() ? ok() : store_->prune(record);
   }
 
   Result<Stream> read(const std::string& disk, const Json& request) const {
