@@ -27,6 +27,8 @@ The limit is one read for each host.
 A run lasts two minutes from its read, and not from its last use. So a misread by the array does not last, and the memory goes back after a storm.
 If a run cannot be read, each waiter reads just what it needs.
 
+A fence ended the task that expires runs, while fenced handles kept their origins. Three fences left 798 MiB. The task now empties the cache as it ends.
+
 ## What it gains
 
 See `./dev bench boot-storm`.

@@ -22,16 +22,16 @@ The delay is what is in flight, divided by the array's rate. So the limit is a q
 
 ## The rule
 
-A request costs 1, and 1 more for each 32 KiB. Five times a second each host looks at its images.
+A request costs 1, and 1 more for each 32 KiB. Five times a second each host looks at its images, and 25 times at their sum.
 
-1. The target for guests is 1.5 times the usual delay, and 2 ms more. For chores it is 1.25 times, and 0.4 ms.
+1. The target for guests is 1.3 times the usual delay, and 0.8 ms more. For chores it is 1.25 times, and 0.4 ms. No holding begins below 1.5 times and 2 ms, which was the first target.
 2. A host suspects a flood if it uses over 500 a second, another host has guests, and one of its images is slow and near the busiest of the fleet. It beats early, and begins to probe.
-3. After three slow probes it reads the slots again, and holds those images to what they would have in flight at the target.
+3. After three slow probes, or one that is far overdue, it holds those images to what they would have in flight at the target.
 4. From then on it proposes the level times the target over the delay. Each host takes the mean of the proposals, by weight, and holds any slow image that uses more.
 5. If the window has been halved and the delay has not fallen by a fifth, cuts stop. After 1.5 s the window is restored, and that delay counts as usual. It fades by 2% a second.
 6. Chores do the same with a window for each host. Together they always have 7, which for freeing is the old pace.
 
-A window can be far smaller than a request, so it is kept by spacing the requests: see `share/brake.h`.
+A held image's large requests go as one smaller command after another. A window can be far smaller than a request, so it is kept by spacing the requests: see `share/brake.h`.
 
 ## In the model
 
@@ -77,10 +77,43 @@ These are quiet guests' p99 in ms from the third second, in each of the runs.
 - One busy guest made 9,986 requests a second, against 9,932 to 9,985. A quiet host sent 1.011 commands for each request, against 1.14.
 - 240 hosts with `--wait-for-lun` were all up in 11 s, and none was fenced, in one run. Before, the daemon gave up at its first unanswered login, and that option covered only the look at the LUN before it.
 
+## The second round
+
+The floods missed their target at 1 ms, and took two seconds to be held. Each change was tried in the model first, with 12 hosts at 1 ms, whose calm is 1.4 ms.
+
+| Change | What it gains |
+|---|---|
+| A lower target | Beside floods of 4 KiB the p99 falls from 5.2 to 3.5 ms, and the array stays full. |
+| Pieces | A MiB takes 3.3 ms of this link, and two hosts' can meet, so no spacing could do better than about 7 ms. A command is now at most a quarter of the fleet's window, and at least 128 KiB. With the lower target, 6.0 to 6.7 ms at 80% becomes 2.9 ms at 96% or more. The two were not measured apart. An array ten times as fast gets whole MiBs. |
+| A glance every 40 ms; a bucket in place of two averages; an overdue probe counts; no wait for the slots if an image has over 100 a second | Together, a flood is held after 0.3 s, and one of 1 MiB after 0.4, where it took a second. |
+| A host beats early when its guests begin, and a flooding host reads the slots often for a second | A flood that starts with its victims is held after 0.4 s. Before, the victims were heard of only after up to two heartbeats. That would explain the two seconds on real processes, but we did not trace the old ones. |
+| A level rises faster while there is no queue at all | At 120 hosts and 5 ms, two tenants had 62 to 85% of the array after six seconds in three seeds of four. Now all have over 90%. |
+
+- **Looking sooner first made things worse.** A look of 40 ms sees only some of a flood's images. Those were held, and the rest took their place. None of them then reached the level's rate, since the queue was still long, so the p99 stayed at 60 ms until the vain cut was undone. While the queue is long, the busiest are now held whatever the level.
+- Tenants that were held before their other hosts had been heard of lost nine tenths of their weight a moment later, and the array fell to 27%. In its first seconds a host now keeps its window when its weights change.
+- Pieces go through the core, so that the flat path has only one more comparison. An array that is slow enough to need them cannot keep a core busy.
+- Slow start, which would bound a flood from its first request, was not built. It would delay every burst on an array that has room.
+
+The figures of real processes are in [docs/performance.md](../docs/performance.md).
+
 ## On separate machines
 
 On one machine all hosts have the same delay to the array, and lose no packet. So one question needs more machines:
-**do the shares stay stable when hosts have links of their own, with unequal delay and with loss, and when a flooding host dies?** Twelve hosts and an array answer it.
+**do the shares stay stable when hosts have links of their own, with unequal delay and with loss, and when a flooding host dies?**
+
+Twelve virtual machines of two cores were the hosts, and one of eight was an array of 5,000 commands a second. Ten hosts sent 187 requests a second each, through the mount, and two flooded with small reads.
+Half were *far*. The links were tunnels with a round trip of 3 ms or more, and noisy: the calm p99 was 9 to 50 ms, so these are medians. Each row is one run of 24 or 30 s.
+
+| The far links | Quiet guests' median in ms, near; far | In the flood's first second | Later | The floods' rates, near; far |
+|---|---|---|---|---|
+| As the near ones | 3.4; 3.2 | 31; 30 | 6.3; 6.0, and 13 in one second | 1,450; 1,260 |
+| 10 ms | 4.7; 10.7 | 19; 23 | 3.8 to 9.3; 11 to 17 | 590 to 1,460; 440 to 930 |
+| 10 ms, and 0.3% lost each way | 7.8; 15.5 | 25; 32 | 8.6 to 11.6; 16 to 19 | 1,500 to 2,060; 830 to 1,320 |
+
+- **The shares were stable.** In every run the queue was gone from the second second, and did not come back. No guest read a wrong byte.
+- When one flooding host was cut off and lost its power, the other's rate went from 1,360 to 2,850 within four seconds. The quiet guests' median stayed under 7 ms.
+- **Equal windows are not equal rates.** The far flood got about 0.6 of the near one's.
+- **Noise passes for a queue.** In the second row the links' delay wandered by milliseconds, and the array was only about two thirds used.
 
 ## Limits and their changes
 
@@ -95,13 +128,27 @@ Beside a tenant of weight 1,000 on its own host, an image fell to one request a 
 
 A read of a snapshot takes its buffer before it waits for a step, or steps would be held while waiting for memory. With a share of the pool for each descriptor, 64 readers took a quiet guest's median on their host to 2.1 s. All of one user's now have one share.
 
-## What keeps its own pace
+## Which requests are chores
 
-Zeroing does. The pool's is a guest's own need. The reserve's competes for the array's zeroing, where a read sees no queue.
+Reads of snapshots, freeing, flattening and the daemon's part of `receive` take their steps themselves. `cp` and `receive` also work through ordinary descriptors.
+
+| How the daemon could tell | Verdict |
+|---|---|
+| An ioctl on the descriptor | Not built. A restarted daemon would have to remember it. |
+| The process's I/O class | Not built. It costs a system call for each open, and also slows the other end of the copy. |
+| **`O_NOATIME` with `O_NONBLOCK`** | Chosen. The kernel sends a descriptor's flags with every request. Only the file's owner and root can set them. |
+
+A write has come with its data, so it never waits for a step. If there is none, it is made at once, and its answer waits.
+
+## Zeroing
+
+Zeroing ahead is now a chore. Its rule for slow heartbeats, with a usual latency of its own, and its fixed rests are gone. That rule would never have fired beside a held flood.
+Two things stay, because they concern the array's zeroing, where a read sees no queue. The filler rests as long as a batch took, and waits out a burst, so that the pools come first.
+And the pools' own throttle stays: writes wait for those blocks, so they are no chore. So does the slow pace at which a new journal is filled.
 
 ## What is left
 
-- The onset, and the floods' target at 1 ms. A target delay that falls while the array stays full would serve both sizes of request.
-- No trial on separate machines, with delay and loss on their links.
-- Reads of a snapshot by a guest are neither counted nor held. `atsfs cp` of a live image and `atsfs receive` count as guests.
-- Each clone still reads its template from the array. A cache in `Origin` must serve workers too, or busy clones would all go through the core.
+- **An array that answers the probe from its cache** hides a queue at its disks, and then nobody is held. We found no safe cure, and tried none.
+  A probe of a guest's data would miss the cache, but its time without a queue then varies a hundredfold, and a quiet host would have to probe to learn it. Guests' own times depend on their hits too.
+- A flood's first 0.3 s are bounded only by `FairShare`.
+- Reads of a snapshot by a guest are neither counted nor held.

@@ -22,7 +22,7 @@ and releases, with the pool's own code, and P2, P3 and P6 rest on what they did.
 | How is it found? | A search starts at a random place, as ever, and reads 64, 256, 1,024 and 1,024 records until it meets one. Repeated misses put the next try off, by up to 30 heartbeats. |
 | What counts? | Not a zeroed region with under an eighth of a dirty neighbour's free blocks. Trims leave such crumbs everywhere. They would pass for a full reserve, and cost a claim for each few blocks. |
 | When? | A lap of the table begins once the slots show that a 32nd of the reserve has been claimed or freed. An idle cluster sends nothing. |
-| How hard? | One batch of about 32 ms, then as long a rest. 16 times as long after a batch that had to queue. Nothing while the heartbeat takes twice its usual time or is overdue, or hosts grow by over 256 blocks in one. |
+| How hard? | One batch of about 32 ms, then as long a rest. 16 times as long after a batch that had to queue. Nothing while the heartbeat is overdue, or hosts grow by over 256 blocks in one. It also stopped for slow heartbeats, until it became [a chore](scheduler.md#zeroing). |
 | On a full volume? | It takes no more than half of a stripe's free space, and drops its one region when a host is hungry or has blocks to free there. |
 
 ## What was not built

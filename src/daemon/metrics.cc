@@ -118,7 +118,7 @@ void add_volume_label(Families& families, Volume& volume) {
   }
 }
 
-Families snapshot(Daemon& daemon, ImageMetrics& images) {
+Families snapshot(Daemon& daemon, ImageMetrics& images, BackupMetrics& backups) {
   Families families = request_families(daemon.activity());
   const std::vector<PathState> paths = daemon.rejoiner().device().paths();
   families.push_back(path_family(paths));
@@ -134,6 +134,7 @@ Families snapshot(Daemon& daemon, ImageMetrics& images) {
                                 "Images with a request that has waited for 5 s, also in a QEMU "
                                 "that its failure has paused"}));
   std::ranges::move(images.families(), std::back_inserter(families));
+  std::ranges::move(backups.families(), std::back_inserter(families));
   add_volume_label(families, *daemon.volume());
   return families;
 }
@@ -152,8 +153,7 @@ class Snapshots {
     if (taken_ != too_old) co_return text_;
     co_await loop.sleep(std::max(rested_ - loop.now(), 0ns));
     const Instant began = loop.now();
-    text_ = prometheus::TextSerializer().Serialize(snapshot(daemon_, images_));
-    text_ += prometheus::TextSerializer().Serialize(backups_.families());
+    text_ = prometheus::TextSerializer().Serialize(snapshot(daemon_, images_, backups_));
     ++taken_;
     rested_ = loop.now() + std::min(rest_for_each_moment * (loop.now() - began), longest_rest);
     co_return text_;

@@ -18,6 +18,8 @@ uint64_t end_of(LogicalBlock logical, PageRun pages) {
 
 Task<> keep_expiring(HostSession& session, std::shared_ptr<OriginCache> cache) {
   while (co_await session.sleep(OriginCache::kept_for / 4)) cache->expire(session.runtime().now());
+  cache->expire(
+      Instant::max());  // fenced handles keep their origins, and the next life has its own
 }
 
 OriginCache& cache_of(ImageContext& context) {

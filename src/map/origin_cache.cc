@@ -51,11 +51,10 @@ void OriginCache::forget(CachedOrigin origin) {
 void OriginCache::expire(Instant now) {
   {
     std::scoped_lock lock(mutex_);
-    const bool was_empty = by_use_.empty();
     for (auto next = by_use_.begin(); next != by_use_.end();) {
       if (const Run& run = **next++; now >= run.made_at + kept_for) drop(run);
     }
-    if (was_empty || !by_use_.empty()) return;
+    if (!by_use_.empty() || !std::exchange(has_memory_to_return_, false)) return;
   }
   malloc_trim(0);
 }
@@ -86,6 +85,7 @@ auto OriginCache::plan(Instant now, CachedOrigin origin, uint64_t begin, uint64_
   if (!make_room(lacking_bytes)) return {};
   for (const RunPointer& run : plan.to_read) runs_.emplace(std::pair(origin, run->end), run);
   counts_.held_bytes += lacking_bytes;
+  has_memory_to_return_ = true;
   counts_.spared_bytes += end - begin - lacking_bytes;
   return plan;
 }

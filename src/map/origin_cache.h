@@ -67,6 +67,7 @@ class OriginCache {
   std::list<Run*> by_use_;  // those that are filled, the least recently used first
   Counts counts_;
   CachedOrigin last_origin_;
+  bool has_memory_to_return_ = false;  // to the system, once it is empty
 };
 
 }  // namespace atsfs

@@ -278,4 +278,6 @@ fi
     assert backup("join", second.mount).stdout == ""
     address = second.log_text().partition("metrics are at ")[2].split()[0]
     metrics = run("python3", "-c", f"import urllib.request as u; print(u.urlopen('{address}').read().decode())").stdout
-    assert f'atsfs_backup_failed_files{{directory="{second.mount}",destination="{site.address[0]}"}} 0' in metrics
+    assert f'atsfs_backup_failed_files{{directory="{second.mount}",destination="{site.address[0]}"}} 0' in (
+        without_volume(metrics)
+    )

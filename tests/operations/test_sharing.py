@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from history.clients import relay
@@ -171,6 +172,29 @@ def test_clones_that_boot_together_read_their_template_once(lab):
         list(pool.map(boot, disks))
         assert there.counters()["origin_bytes_spared"] == 5 * (PIECES - 1) * PIECE
     wait_until(lambda: there.counters()["origin_cache_bytes"] == 0, "the cache to be given up")
+
+
+def test_a_fence_gives_up_the_cache_of_origins_although_its_clones_stay_open(make_lab):
+    lab = make_lab(hosts=2)
+    here, there = lab.hosts
+    (here.mount / "template").write_bytes(b"t" * 96 * MiB)
+    lab.atsfs("snapshot", "create", here.mount / "template@ready")
+
+    def resident():
+        return int(Path(f"/proc/{there.pid}/statm").read_text().split()[1]) * 4 * KiB
+
+    with contextlib.ExitStack() as stack:
+        for name in ("one", "two"):
+            lab.atsfs("clone", there.mount / "template@ready", there.mount / name)
+            disk = stack.enter_context(Mounted(lab, there.mount / name))
+            disk.perform(relay.WRITE, 95 * MiB, data=b"x" * 4 * KiB)
+        for block in range(95):
+            assert disk.perform(relay.READ, block * MiB, MiB) == b"t" * MiB
+        warm = resident()
+        lab.atsfs("evict", here.mount, there.name)
+        wait_until(lambda: resident() < warm - 48 * MiB, "the memory to go back", 60)
+        with pytest.raises(OSError):
+            disk.perform(relay.READ, 0, MiB)
 
 
 def test_a_weight_is_seen_by_every_host_and_a_bad_one_changes_nothing(lab):
