@@ -14,6 +14,7 @@ from backup_site import Site, backup, killed_at_each_step
 from backups import atsfs, names, take, write_at
 from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, fallocate, opened, run
 from processes import wait_until
+from test_monitoring import without_volume
 
 KINDS = ["plain", "volume", "plain through ssh", "volume through ssh"]
 
