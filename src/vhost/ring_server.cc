@@ -158,8 +158,11 @@ bool RingServer::take_events(int timeout_ms) {
   pump_.note_waking();
   bool is_called = false;
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    if (event.data.u32 < max_queues) pump_.look_at(port(event.data.u32));
     is_called |= event.data.u32 == a_call;
+    if (event.data.u32 >= max_queues) continue;
+    Port& kicked = port(event.data.u32);
+    if (timeout_ms != 0) pump_.announce_an_offer(kicked);
+    pump_.look_at(kicked);
   }
   return is_called;
 }
@@ -167,6 +170,7 @@ bool RingServer::take_events(int timeout_ms) {
 void RingServer::pump_until_called() {
   for (bool is_called = false; !is_called;) {
     const bool has_worked = pump_.work();
+    pump_.await_an_announced_order();
     bool polls = false;
     if (pump_.running() >= ProxyPolling::least_depth) {
       const Instant now(std::chrono::steady_clock::now().time_since_epoch());
