@@ -185,7 +185,8 @@ Task<Status> Filler::zero_all(HeldRegion& region) {
       reached("filler_dropped_its_region");
       break;
     }
-    CO_ASSIGN(const ChorePace::Step step, co_await chores_.begin_step(bytes_of_a_batch));
+    CO_ASSIGN(ChorePace::Step step, co_await chores_.begin_step(bytes_of_a_batch));
+    if (!guard("filler_is_a_chore")) step.reset();
     const uint32_t blocks = std::min(way_.batch_blocks(), region.idle_dirty_blocks());
     if (blocks == 0) break;
     const Instant began = runtime.now();

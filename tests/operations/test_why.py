@@ -133,18 +133,13 @@ def test_an_unused_image_and_bad_input_are_answered_plainly(lab):
 def test_a_quota_is_in_the_metrics(lab):
     host = lab.hosts[0]
     (host.mount / "acme").mkdir()
+    (host.mount / "acme/old").write_bytes(os.urandom(5 * MiB))
     lab.atsfs("quota", host.mount / "acme", "64M")
-
-    def grow_and_look():
-        if disk.tell() < 48 * MiB:
-            disk.write(os.urandom(4 * MiB))
-        found = re.findall(r'^atsfs_quota_(\w+)\{directory="/acme".*volume="[^"]+"\} (\S+)$', metrics_of(host), re.M)
-        values = {name: float(value) for name, value in found}
-        return values.get("used_bytes", 0) >= 16 * MiB and values
-
     with open(host.mount / "acme/disk", "wb", buffering=0) as disk:
-        values = wait_until(grow_and_look, "a count of the quota", LONG)
-        assert values["bytes"] == 64 * MiB and values["used_bytes"] <= disk.tell()
+        disk.write(b"The count comes before this first growth.")
+        text = wait_until(lambda: "atsfs_quota_bytes{" in (text := metrics_of(host)) and text, "the quota", LONG)
+    values = dict(re.findall(r'^atsfs_quota_(\w+)\{directory="/acme".*volume="[^"]+"\} (\S+)$', text, re.M))
+    assert {name: float(value) for name, value in values.items()} == {"bytes": 64 * MiB, "used_bytes": 5 * MiB}
 
 
 def test_the_log_says_who_has_deleted_or_replaced_an_image(lab):
