@@ -133,9 +133,10 @@ def test_an_unused_image_and_bad_input_are_answered_plainly(lab):
 def test_a_quota_is_in_the_metrics(lab):
     host = lab.hosts[0]
     (host.mount / "acme").mkdir()
+    (host.mount / "acme/old").write_bytes(os.urandom(5 * MiB))
     lab.atsfs("quota", host.mount / "acme", "64M")
     with open(host.mount / "acme/disk", "wb", buffering=0) as disk:
-        disk.write(os.urandom(5 * MiB))
+        disk.write(b"The count comes before this first growth.")
         text = wait_until(lambda: "atsfs_quota_bytes{" in (text := metrics_of(host)) and text, "the quota", LONG)
     values = dict(re.findall(r'^atsfs_quota_(\w+)\{directory="/acme".*volume="[^"]+"\} (\S+)$', text, re.M))
     assert {name: float(value) for name, value in values.items()} == {"bytes": 64 * MiB, "used_bytes": 5 * MiB}
