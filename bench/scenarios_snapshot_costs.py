@@ -145,14 +145,15 @@ def deletion(contest: Contest) -> None:
         contest.record(
             subject,
             moved_per_changed_byte=(cost["read"] + cost["write"]) / (changed_mib * PAGE),
-            moved_to_pack_per_changed_byte=(packing["read"] + packing["write"]) / (changed_mib * PAGE),
+            moved_in_all_per_changed_byte=sum(part["read"] + part["write"] for part in (packing, cost))
+            / (changed_mib * PAGE),
             night_hours=NIGHTS_MIB / changed_mib * (packing["seconds"] + cost["seconds"]) / 3600,
             space_per_changed_byte=kept / (changed_mib * PAGE),
         )
 
 
 def large_week(contest: Contest) -> None:
-    """An aged image of 4 TiB has seven snapshots, between which the same 1,500 blocks were written."""
+    """An aged image of 4 TiB has seven snapshots, between which the same 1,500 blocks were written and packed."""
     days, writes, reads = contest.scaled((7, 1500, 1000), (2, 20, 20))
     for subject in fresh_subjects(contest, hosts=2, percent_full=90):
         dice, disk = random.Random(contest.round), Disk(subject.path(image_name(0), 0))

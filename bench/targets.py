@@ -269,6 +269,7 @@ TARGETS = [
     cost("send", "Sending 1,024 changed pages of 4 TiB, against 4 GiB, ms", "large_changes_ms", "small_changes_ms"),
     cost("send", "A guest beside a full send, p99 ms", "sending_p99_ms", "calm_p99_ms", 1.5),
     cost("deletion", "Bytes moved for each changed byte, to delete a snapshot", "moved_per_changed_byte", bound=10),
+    cost("deletion", "The same, with packing its changes first", "moved_in_all_per_changed_byte", bound=10),
     cost("deletion", "A night of 15,000 disks that each touch 1,000 MiB, scaled, hours", "night_hours", bound=2),
     cost("deletion", "Space for each changed byte of a day-old snapshot", "space_per_changed_byte", bound=16),
     cost("large-week", "Read by `send -i` for each byte sent, on an aged 4 TiB", "read_per_byte_sent", bound=10),

@@ -27,7 +27,8 @@ Packing is [a merge down](merging-down.md) into a *twin*: a packed version of th
 - **A pack has no count of its versions.** Only the batch that opens it puts any there, so one that a survey finds unused stays unused. The survey's turns can have a peer's whole batch between them, which `packings` shows.
 - **A packed version never changes.** A guest's write goes to a new version, even if no snapshot sees the packed one any more.
 - **A MiB's oldest version is never packed.** Deleting the oldest snapshot then merges the next version down into that block, which needs no space and moves only the changed pages.
-- **Two packed versions are merged by unpacking the newer,** which is an ordinary fill upwards into a new version of its epoch. The result is packed again. On a full volume that waits, and holds up nothing else.
+- **Two packed versions are merged by unpacking the newer,** which is an ordinary fill upwards into a new version of its epoch. Passes that merge and passes that pack take turns, so at most 32 versions, or a 32nd of the file's blocks, are unpacked at once.
+  No quota counts those. That merge waits while it would reach the volume's last 2%, or while no snapshot sees the result.
 - **A version can now come back,** by way of a pack, even in the same block. A reader of a snapshot took equal versions for proof that nothing had been freed in between, so it now compares `packings` too.
 - **Fewer than 16 versions are left alone,** and a pass that packs nothing is tried three times. The next snapshot tries again.
 
@@ -48,4 +49,7 @@ Packing is [a merge down](merging-down.md) into a *twin*: a packed version of th
   No test of content could show that. A mutation that stayed green did.
 - A packed version that no snapshot sees can be covered by a trim, and nothing then started a collection (seed 93000143). Now that does if the file has no snapshot left.
   If it has one, the pages wait for the next snapshot or deletion: a walk of the map for each such write would cost more than they do.
+- **Packing first waited until no merge was left.** Deleting a middle snapshot then unpacked the whole image, filled the volume, and stayed so, since the remaining merges waited for blocks.
+  One unreadable page did the same. An independent test found both; five versions in the scenarios had been too few to show it.
+- A pack's entry first went leftwards from a member, in its plane. In a full leaf all piled up on one MiB, and each took a plane: 121 for 60 snapshots. It now goes to the leaf's MiB with the fewest entries.
 - The exhaustive test of versions knows nothing of packs, and there is no Spin model of unpacking.

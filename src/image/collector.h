@@ -12,8 +12,8 @@
 // fills, hide, drop the garbage. That order keeps P6 and P11 for readers whose leaves are of any
 // age, as spec/snapshot_collect.pml and spec/snapshot_merge.pml show.
 //
-// A survey that finds no garbage may find small versions, and then the pass packs those. Its batch
-// is a merge down into their twins: hide, write packs, hide, shed, hide, drop.
+// A survey may find small versions, and then every other pass packs those. Its batch is a merge
+// down into their twins: hide, write packs, hide, shed, hide, drop.
 #pragma once
 
 #include "image/freeing.h"

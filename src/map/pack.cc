@@ -48,17 +48,21 @@ Task<Status> Pack::read(size_t member) {
   co_return ok();
 }
 
-// An empty entry near a member costs no plane and no leaf. One before it leaves `mapped_end` alone.
+// Its entry goes to the MiB with the fewest, in a member's leaf, so that it seldom needs a plane.
 Task<Result<std::optional<Block>>> Pack::open_block() {
-  auto [logical, version] = members_.back();
+  LogicalBlock logical = members_.back().logical;
   CO_TRY(co_await map_.prepare_step(logical));
-  std::optional<Plane> plane = version.plane;
-  while (!map_.loaded_entry(*plane, logical).is_empty() && logical.value % wide_leaf_entries != 0)
-    --logical.value;
-  if (!map_.loaded_entry(*plane, logical).is_empty()) {
-    CO_TRY(co_await map_.prepare_step(logical));
-    CO_ASSIGN(plane, map_.make_room_for_a_version(logical));
+  const LogicalBlock end = std::min(wide_leaf_end(logical), map_.root().mapped_end);
+  size_t fewest = SIZE_MAX;
+  for (LogicalBlock next = first_wide_logical(wide_leaf_of(logical)); next < end; ++next) {
+    size_t entries = 0;
+    map_.visit_wide_entries(the_core, next, [&](const WideEntry&, Plane) { ++entries; });
+    if (entries > fewest) continue;
+    fewest = entries;
+    logical = next;
   }
+  CO_TRY(co_await map_.prepare_step(logical));
+  CO_ASSIGN(const std::optional<Plane> plane, map_.make_room_for_a_version(logical));
   const auto owner = plane ? open_with_no_pages(context_, map_, logical, *plane, {}) : std::nullopt;
   co_return owner ? std::optional(owner->entry.block()) : std::nullopt;
 }

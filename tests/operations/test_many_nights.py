@@ -35,6 +35,20 @@ def blocks_in_files(lab):
     return totals["in_files"] + totals["being_freed"]
 
 
+def test_packs_that_fill_a_leaf_take_no_plane_each(make_lab):
+    lab = make_lab(hosts=1, size="4G", region_size="16M")
+    disk = lab.hosts[0].mount / "disk"
+    disk.write_bytes(pattern("base", 100 * MiB))
+    take(disk, "base")
+    for night in range(1, 7):
+        with opened(disk) as file:
+            for block in range(100):
+                os.pwrite(file, bytes([night]) * PAGE, block * MiB + night * PAGE)
+            take(disk, f"n{night}")
+            wait_until(lambda packs=night: blocks_in_files(lab) == 100 + packs, "a pack", 100)
+    assert lab.check()["blocks"]["in_maps"] <= 2 + 2 * (6 + 2)  # the index, and two for each plane
+
+
 @pytest.mark.parametrize("nights", [6, pytest.param(30, marks=pytest.mark.campaign)])
 def test_every_night_is_restored_exactly_and_no_block_is_leaked(make_lab, nights):
     lab = make_lab(hosts=2, size="4G", region_size="16M", stale_window="15s")

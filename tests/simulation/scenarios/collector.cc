@@ -267,20 +267,22 @@ SCENARIO(a_migration_waits_for_no_collection_and_its_target_goes_on_with_it) {
 // No host knows of the collection, as when a sweep has passed the file by because of that very
 // turn.
 SCENARIO(a_turn_for_a_snapshot_takes_on_the_collection_that_it_finds) {
-  ClusterOptions options = two_hosts(seed);
-  // With packs, the snapshot itself would start one.
-  options.format.features = Features::released() - Features::of(Feature::packs);
-  CollectorStage stage(options);
-  TidyQueue& queue = stage.image.handle().image().context().tidy_queue;
-  const FileId image = stage.image.id();
-  stage.remove_and_hold_the_fill(20ms);
-  stage.close(stage.image);
-  stage.cluster.run_for(100ms);
-  require(!queue.jobs().at(image).running, "progress", "the collection went on too soon");
-  queue.jobs().erase(image);
-  stage.must(stage.cluster.volume(1).snapshots().create({image}, "next"));
-  stage.await_collection();
-  stage.finish({});
+  // With packs, the snapshot itself starts one too.
+  for (const Features off : {Features{}, Features::of(Feature::packs)}) {
+    ClusterOptions options = two_hosts(seed);
+    options.format.features = Features::released() - off;
+    CollectorStage stage(options);
+    TidyQueue& queue = stage.image.handle().image().context().tidy_queue;
+    const FileId image = stage.image.id();
+    stage.remove_and_hold_the_fill(20ms);
+    stage.close(stage.image);
+    stage.cluster.run_for(100ms);
+    require(!queue.jobs().at(image).running, "progress", "the collection went on too soon");
+    queue.jobs().erase(image);
+    stage.must(stage.cluster.volume(1).snapshots().create({image}, "next"));
+    stage.await_collection();
+    stage.finish({});
+  }
 }
 
 SCENARIO(the_space_that_a_collection_will_free_is_announced) {

@@ -157,13 +157,66 @@ SCENARIO(two_packed_versions_are_merged_and_packed_again) {
   stage.change(1);
   stage.take_and_pack("two");
   stage.read_all({"full", "one", "two"});
+  // Two are unpacked at a time, and then get a pack.
+  const uint32_t most = stage.map().root().live_blocks + 4;
   stage.must(stage.remove("one"));
-  stage.await_collection();
+  stage.wait_until(
+      [&] {
+        require(stage.map().root().live_blocks <= most, "P5", "a deletion took much space");
+        return !stage.map().root().collection_due;
+      },
+      "the collection has ended");
   require(stage.packed_versions() == blocks.size() &&
-              stage.map().root().live_blocks == blocks.size() + 1,
-          "P5", "they were not merged into one pack");
+              stage.map().root().live_blocks == blocks.size() + 3,
+          "P5", "they were not merged and packed");
   stage.read_all({"full", "two"});
   stage.finish();
+}
+
+SCENARIO(packed_versions_that_could_not_be_packed_again_are_not_merged) {
+  for (const bool is_nearly_full : {false, true}) {
+    PackStage stage(packing_hosts(seed));
+    stage.take_and_pack("one");
+    stage.change(1);
+    stage.take_and_pack("two");
+    if (is_nearly_full) {
+      const auto [ballast, end] = stage.fill_the_volume(0);
+      stage.must(ballast->truncate(end - 3 * block_bytes));
+    } else {
+      stage.must(stage.remove("two"));
+    }
+    const uint32_t before = stage.map().root().live_blocks;
+    stage.must(stage.remove("one"));
+    stage.cluster.run_for(10s);
+    require(stage.map().root().live_blocks == before, "P7", "a deletion took space");
+    stage.read_all({"full"});
+    stage.finish({});
+  }
+}
+
+SCENARIO(a_bad_page_in_a_pack_keeps_no_other_version_unpacked) {
+  PackStage stage(packing_hosts(seed));
+  stage.take_and_pack("one");
+  stage.change(1);
+  stage.take_and_pack("two");
+  const Version victim = stage.versions_at(1).at(seed % 2);
+  const Sector bad = first_sector(victim.packed.pack) + victim.packed.first * page_sectors;
+  uint64_t attempts = 0;
+  auto is_bad = [&](const auto& command) { return reads_from(bad, 1, command) && ++attempts > 0; };
+  stage.refuse(is_bad, [&] {
+    stage.must(stage.remove("one"));
+    stage.cluster.run_for(10s);
+    attempts = 0;
+    stage.cluster.run_for(10s);
+  });
+  for (const uint64_t block : blocks) {
+    const Versions versions = stage.versions_at(block);
+    require(block == 1 || (versions.size() == 2 && versions[0].is_packed()), "P5",
+            "MiB {} was not packed again", block);
+  }
+  require(attempts < 50, "progress", "the bad page was read {} times", attempts);
+  stage.read_all({"full", "two"});
+  stage.finish({});
 }
 
 SCENARIO(a_packed_version_that_no_snapshot_sees_is_not_written_to) {
