@@ -30,7 +30,7 @@ Packing is [a merge down](merging-down.md) into a *twin*: a packed version of th
 - **Two packed versions are merged by unpacking the newer,** which is an ordinary fill upwards into a new version of its epoch. Passes that merge and passes that pack take turns, so at most 32 versions, or a 32nd of the file's blocks, are unpacked at once.
   No quota counts those. That merge waits while it would reach the volume's last 2%, or while no snapshot sees the result.
 - **A version can now come back,** by way of a pack, even in the same block. A reader of a snapshot took equal versions for proof that nothing had been freed in between, so it now compares `packings` too.
-- **Fewer than 16 versions are left alone,** and a pass that packs nothing is tried three times. The next snapshot tries again.
+- **A file's first pack needs 16 versions, and later ones two,** and a pass that packs nothing is tried three times. The next snapshot tries again.
 
 ## Other designs
 

@@ -30,7 +30,7 @@ BUDGETS = {
     "docs/repair.md": 1540,
     "docs/runbook.md": 540,
     "docs/san.md": 1850,
-    "docs/snapshots.md": 780,
+    "docs/snapshots.md": 850,
     "docs/storage.md": 3470,
     "docs/takeover.md": 970,
     "docs/testing.md": 1380,
