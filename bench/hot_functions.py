@@ -1,6 +1,6 @@
 """Lists the functions of a quiet request, for the linker to put side by side. See journal/cold-wake.md.
 
-As root, while `./dev bench storm,storm-clones --front-ends vhost --subjects atsfs` measures each:
+As root, while `./dev bench storm,storm-clones --front-ends vhost,file --subjects atsfs` measures each:
 
     perf record -e cpu-clock -F 20000 -p "$(pgrep -d, '^atsfs(-rings)?$')" -o NAME.data -- sleep 3
     python3 bench/hot_functions.py *.data > src/cli/hot_functions.txt
@@ -10,7 +10,7 @@ import subprocess
 import sys
 from collections import Counter
 
-THREADS = ("atsfs-rings", "worker")
+THREADS = ("atsfs-rings", "worker", "atsfs")  # the last is the core, which serves quiet files
 FEWEST_SAMPLES = 3
 
 

@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "fuse/request.h"
 
@@ -21,6 +22,8 @@ constexpr uint64_t max_lock_waits = 64;
 constexpr uint64_t shared_buffers = KeptRequests::of_a_thread.buffers - 2 * max_connections;
 constexpr Duration patience_with_a_notice = 1s;
 constexpr Duration look_at_guests_interval = 500ms, look_without_epoll = 1ms;
+
+constinit thread_local Footprint footprint;  // of all its files, whose requests use much the same
 
 // flock and lockf ask to wait even when they unlock.
 bool waits_for_a_lock(const KeptRequests::Buffer& request) {
@@ -163,6 +166,11 @@ Task<> FileConnection::wait_for_a_request() {
 }
 
 void FileConnection::on_ready(uint32_t) {
+  if (running_ == 0) {
+    footprint.prefetch();
+    footprint.record();
+    note_use(&filesystem, &filesystem.files, &desk(), &desk().requests);
+  }
   if (sleeper_) std::exchange(sleeper_, {}).resume();
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/footprint.h"
 #include "base/hooks.h"
 #include "device/paths/incidents.h"
 #include "device/scsi/codes.h"
@@ -166,6 +167,7 @@ Task<> Links::wait_for_quiet(Link& link) {
 }
 
 Task<Reply> Links::execute(Link& link, const Command& command, Runtime* worker) {
+  note_use(&link, &link.traffic, &link.path());
   LoginNumber session = link.session();
   // To preempt the holder of its reservation, Linux LIO aborts the sender's own commands too. It
   // then waits for their acknowledgement in the thread that would have to read it, for ever.
