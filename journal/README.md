@@ -62,6 +62,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Searching a full volume](full-volume.md)
 - [Clones: making one, and reading through its origin](clones.md)
 - [Reading snapshots, and backups](backups.md)
+- [Backing up a fleet](backing-up-a-fleet.md)
+- [Moving images to another volume](moving-images.md)
 - [A clone is sent as its changes](streams-of-clones.md)
 - [Commands for snapshots: from any host, and safe to repeat](snapshot-commands.md)
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
@@ -227,7 +229,7 @@ The reviewers and testers that the journal mentions were models.
 - [The promises, checked in January 2027](reviews/promise-check-2027-01.md)
 - [The scripts that showed the bugs of c8361e0, run again](reviews/scripts-of-c8361e0.md)
 - [The changed histories, and the campaign of migrations](reviews/changed-histories-and-campaign.md)
-- [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md)
+- [Attempts to refute what no host can cure](reviews/refuting-the-incurable.md), and [three more proofs](reviews/three-more-proofs.md)
 - [The promises, checked with tickets](reviews/promise-check-with-tickets.md)
 - [The promises, checked with snapshots and mending](reviews/promise-check-with-snapshots.md)
 - [The promises, checked with clones, early answers and suspensions](reviews/promise-check-with-clones.md)
