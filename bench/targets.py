@@ -134,6 +134,7 @@ TARGETS = [
     cost("storm-busy", "The number on a half-busy host, p99 ms", "p99_ms", "thick", 1.25),
     rate("storm-busy", "Its other guests, requests/s", "served_rate", "thick"),
     cost("storm-cold", "The number with cold maps, p99 ms", "p99_ms", "thick", 1.25),
+    cost("storm-unready", "The number with nothing ready, p99 ms", "p99_ms", "thick", 1.1),
     cost("storm-volatile", "The number with a volatile cache, p99 ms", "p99_ms", "thick", 1.25),
     cost("storm-no-fua", "The number with no cache and no FUA, p99 ms", "p99_ms", "thick", 1.3),
     cost("storm-failing", "The number while a host fails, p99 ms", "p99_ms", "thick", 1.25),

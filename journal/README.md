@@ -154,6 +154,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A worker visits the core](visits.md)
 - [The flat path: from a worker's request to the array and back](flat-path.md)
 - [A thread that wakes is cold](cold-wake.md)
+- [What limits large requests and a busy host's first writes](busy-rates.md)
 - [Convoys, and blocks and journal room that are lent ahead](lending.md)
 - [Workers flush their own writes](workers-flushes.md)
 - [Workers on kernel devices](kernel-workers.md)

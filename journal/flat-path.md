@@ -14,7 +14,7 @@ Each step between them went through Asio's queue, and so through another `epoll_
 | What is still a coroutine | A request that crosses a block or reads from several versions awaits one `Piece` for each command. So do a write on an array with no FUA, the second visit of a write over a snapshot, and all trouble. |
 | The record | On a visit, both copies of the journal's page go through the worker's loan, as its data does. They remain the core's commands. |
 | Sessions | Five more are spare until a worker that shares a session has 16 commands in it. They stay for ten minutes, within the host's share of keys, or [of the assumed limit](bugs/sessions-on-demand-took-the-last-key.md). Not under a given initiator name: the array would have to admit more names, and those of added paths would change. |
-| Visits under load | A polling worker maps its own batch of first writes, since the map is in its cache. It waits up to 30 us for the baton, and a quiet worker up to 100. One with a deep but slow queue still asks the core, so that no record waits behind megabytes in its socket. |
+| Visits under load | A polling worker mapped its own batch of first writes. That [proved slower](busy-rates.md#first-writes), and is gone: a busy worker asks the core, and a quiet one waits up to 100 us for the baton. |
 | Polling | A worker that takes 40,000 requests a second stays awake for 400 us after each answer. Other threads then reach it with no system call. |
 
 ## First writes: three designs
@@ -71,12 +71,12 @@ The rest are rough, from six cores of a busy machine.
 | One worker for all quiet rings, in place of three | 310 us of CPU time against 334, and the same median. Not adopted: a flood would then begin beside every quiet guest. |
 | A profile of a quiet first write | The worker runs about 43 us of its own code, the front end included. No function has over 2%, and the smallest cost 0.7 us each, so the code is still cold. |
 | A profile of 110,000 reads a second on one worker | Of 7.9 us each, 2.0 are idle polling, 1.6 the socket's calls, 1.4 waking the proxies, 0.6 the copy, and 0.6 the Shortcut and the loan. |
-| A profile of the core as it maps 90,000 blocks a second | The step takes 0.9 us, two thirds of that in misses on the map that the worker has just read. Batches are small at that rate, and sending and waking take another 3. That is why a worker under load now visits. |
+| A profile of the core as it maps 90,000 blocks a second | The step takes 0.9 us, two thirds of that in misses on the map that the worker has just read. Batches are small at that rate, and sending and waking take another 3. That is why a worker under load was made to visit. |
 
 ## What is left
 
-- **Time each part by itself on a calm machine,** first the visits under load. `is_under_load` in `EventLoop::bring_now` switches them off.
+- **Time each part by itself on a calm machine.** The visits under load [have been](busy-rates.md#first-writes).
 - **The number.** A request now wakes a ring proxy twice, which the model and a thick LUN do not. Our own code is the smaller part of what is left.
-- **Cold code.** A quiet first write runs about 195 functions with 49 KiB in all, spread over the whole program. Linking them side by side needs `-ffunction-sections` and a list of symbols. That was built, but its run timed out.
+- **Cold code.** A quiet first write runs about 195 functions with 49 KiB in all, spread over the whole program. Linking them side by side needs `-ffunction-sections` and a list of symbols. That [has since been done](cold-wake.md).
 - A write over a snapshot or an origin still makes a second visit, through coroutines. On an array with no FUA, the record goes by the core's path.
-- The tail with cold maps and an empty reserve has not been traced. At 20 ms of latency its percentiles would count round trips, but the benchmark then waits hours for the reserve: give it `--zero-ahead 0`.
+- The tail with cold maps and an empty reserve is [now measured](cold-wake.md#when-nothing-is-ready). At 20 ms of latency its percentiles would count round trips, but the benchmark then waits hours for the reserve: give it `--zero-ahead 0`.

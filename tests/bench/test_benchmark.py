@@ -20,7 +20,7 @@ def run_benchmark(*arguments):
 @pytest.mark.parametrize(
     "scenarios",
     [
-        "storm,storm-99,storm-short,storm-failing,round-trips,growth",
+        "storm,storm-99,storm-unready,storm-short,storm-failing,round-trips,growth",
         "fleet-trim,mass-delete,send,backup-night,backup-to-volume,small-writes",
         "storm-snapshots,many-snapshots,night,volume-fills",
         "deletion,large-week,clone-streams",
