@@ -72,4 +72,5 @@ The rise from 1.26 to 1.44 probably came with the ring proxies, which the older 
 `storm-unready` has cold maps, no reserve, and a volume that is 99% full. In three rounds its p99 was 1.62, 1.67 and 1.75 ms, against thick's 1.00, 0.93 and 0.95, so **it misses its 1.1.**
 No write waited for space. A first write cost 5.6 commands with the claims and zeroing, and the typical one took 791 us against 569.
 
-By arithmetic, over 1% of those writes miss a page of the map, and so take two round trips. A guest's map was read ahead only after its first miss. Now that begins when the guest first writes. That was not timed.
+By arithmetic, over 1% of those writes miss a page of the map, and so take two round trips. A guest's map is read ahead only after its first miss.
+[A patch](patches/read-ahead-at-a-first-write.patch) begins that at its first write. It changes the course of one seed in ten, so it needs the simulation's whole campaign, which it has not had.
