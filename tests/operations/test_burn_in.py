@@ -167,9 +167,11 @@ def test_it_catches_one_that_ignores_fua_once_its_power_is_cut(cast, tmp_path, m
     run = BurnIn(cast, tmp_path, san.url, length="1h")
     run.wait_for(BEGUN)
     san.fault("ignore-fua")
+    flushes = san.fault("stall", op="flush")  # or one might come just before the cut, and nothing be lost
     before = san.counters()["burn-in-kvm1"]["write"]["commands"]
     wait_until(lambda: san.counters()["burn-in-kvm1"]["write"]["commands"] > before + 100, "writes", 120)
     san.fault("power-cut", lose="everything")
+    san.clear(flushes)
     assert run.failed_checks() & {"read_back", "handoff", "after_a_takeover"}
 
 
