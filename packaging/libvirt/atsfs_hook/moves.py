@@ -113,8 +113,8 @@ def wait_until_kept(uuid: str, former_places: set[Place]) -> bool:
     name, disks = domain.findtext("name", ""), written_images(domain)
     places, deadline = places_of(disks.values()), time.monotonic() + SETTLING_SECONDS
     while time.monotonic() < deadline:
-        if all(kept_disks(place, name) in ([disks] if place in places else [disks, None])
-               for place in places | former_places):
+        if all(kept_disks(place, name) == disks for place in places) and all(
+                kept_disks(place, name) in (disks, None) for place in former_places):
             return True
         time.sleep(0.02)
     for place in places | former_places:
