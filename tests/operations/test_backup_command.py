@@ -16,6 +16,7 @@ from backup_site import Site, backup, killed_at_each_step
 from backups import atsfs, names, take, write_at
 from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, fallocate, opened, run
 from processes import wait_until
+from test_monitoring import without_volume
 
 KINDS = ["plain", "volume", "plain through ssh", "volume through ssh"]
 
@@ -286,7 +287,9 @@ fi
     assert backup("join", second.mount).stdout == ""
     address = second.log_text().partition("metrics are at ")[2].split()[0]
     metrics = run("python3", "-c", f"import urllib.request as u; print(u.urlopen('{address}').read().decode())").stdout
-    assert f'atsfs_backup_failed_files{{directory="{second.mount}",destination="{site.address[0]}"}} 0' in metrics
+    assert f'atsfs_backup_failed_files{{directory="{second.mount}",destination="{site.address[0]}"}} 0' in (
+        without_volume(metrics)
+    )
 
 
 def test_a_backup_that_is_delayed_cannot_prune_a_later_one(make_site, tmp_path):
