@@ -31,7 +31,8 @@ A fence ended the task that expires runs, while fenced handles kept their origin
 
 ## What it gains
 
-See `./dev bench boot-storm`.
+In three rounds of `./dev bench boot-storm` at 1 ms, on a quiet machine, each host read the template 1.02, 1.04 and 1.03 times, with its heartbeats and the commands that vouch.
+The storm took 3.3 to 3.7 s, where the link alone would need 10.9 s for every clone's reads. What the cache costs a read that misses was not measured.
 
 ## What is left
 

@@ -94,7 +94,22 @@ The floods missed their target at 1 ms, and took two seconds to be held. Each ch
 - Pieces go through the core, so that the flat path has only one more comparison. An array that is slow enough to need them cannot keep a core busy.
 - Slow start, which would bound a flood from its first request, was not built. It would delay every burst on an array that has room.
 
-The figures of real processes are in [docs/performance.md](../docs/performance.md).
+These are of real processes at 1447be47, on a quiet machine of 32 cores, with three fleets at once on cores of their own and nothing zeroed ahead.
+They are quiet guests' p99 in ms from the third second, in each round. The old code was not run beside them: its figures are those above.
+
+| | Calm | Beside it | To calm | The array's use |
+|---|---|---|---|---|
+| Floods of 4 KiB, sockets, 1 ms | 1.84, 1.88, 1.82 | 4.3, 3.9, 4.1 | 2.3 | 100% |
+| Floods of 1 MiB | 1.88, 1.93, 1.93 | 3.8, 3.7, 3.9 | 2.0 | 99% |
+| Floods of 4 KiB, files | 1.98, 1.97, 1.92 | 4.8, 4.4, 4.8 | 2.4 | 100% |
+| Floods of 1 MiB | 1.99, 2.07, 2.07 | 3.7, 3.5, 3.8 | 1.8 | 98% or more |
+| A thick LUN, 4 KiB; 1 MiB | 1.72; 1.75 | 170; 464 | 99; 264 | 100% |
+| Floods of 4 KiB, sockets, 5 ms | 5.8 | 14.1 | 2.4 | 100% |
+| All chores, sockets, 1 ms | 1.84, 2.03 | 6.4, 5.8 | 3.2 | 70% |
+
+- At 1 ms the p99 from the second second on is at most 0.5 ms higher. With the first second it is 36 to 66 ms. At 5 ms the onset reached into the second second, and the p99 from then on was 24 ms.
+- One busy guest made 9,972 to 9,986 requests a second of the array's 10,000, and a quiet host sent 1.011 commands for each request.
+- The runs were cut off before the weights, floods of 1 MiB at 5 ms, and a third round of chores. The bad days were not run again.
 
 ## On separate machines
 

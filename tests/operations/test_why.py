@@ -136,10 +136,10 @@ def test_a_quota_is_in_the_metrics(lab):
     (host.mount / "acme/old").write_bytes(os.urandom(5 * MiB))
     lab.atsfs("quota", host.mount / "acme", "64M")
     with open(host.mount / "acme/disk", "wb", buffering=0) as disk:
-        disk.write(b"The count comes before this first growth.")
+        disk.write(b"This starts a count, which may or may not see its one block.")
         text = wait_until(lambda: "atsfs_quota_bytes{" in (text := metrics_of(host)) and text, "the quota", LONG)
     values = dict(re.findall(r'^atsfs_quota_(\w+)\{directory="/acme".*volume="[^"]+"\} (\S+)$', text, re.M))
-    assert {name: float(value) for name, value in values.items()} == {"bytes": 64 * MiB, "used_bytes": 5 * MiB}
+    assert float(values["bytes"]) == 64 * MiB and float(values["used_bytes"]) in (5 * MiB, 6 * MiB)
 
 
 def test_the_log_says_who_has_deleted_or_replaced_an_image(lab):
