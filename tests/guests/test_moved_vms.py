@@ -29,7 +29,7 @@ stop "after $step"
 
 
 class TwoVolumes:
-    """The VM "guest" is defined on the first host, with a raw clone on the old volume."""
+    """The VM "guest" is defined on the first host, with a clone on the old volume. In a pool that is qcow2."""
 
     def __init__(self, stack, make_lab, monkeypatch, kind="file"):
         self.labs = [make_lab(hosts=2, size="16G", mount_options=AS_SHARED, grace="6s") for _ in range(2)]
@@ -38,16 +38,16 @@ class TwoVolumes:
         others = dict(zip(lab.hosts, self.labs[1].hosts))
         monkeypatch.setattr(test_libvirt, "LibvirtHost", lambda host, *more: LibvirtHost(
             host, *more, others={self.new: others[host].mount}))
-        self.site = test_libvirt.Site(stack, lab, kind)
+        self.site = test_libvirt.Site(stack, lab, kind.replace("pool", "file"))
         self.hosts, self.old = self.site.hosts, self.site.volume
         self.source, self.target = (one.hosts[1].mount / "disk" for one in self.labs)
         self.hosts[0].virsh("vol-delete", "disk", "vms")
-        template = lab.hosts[0].mount / "template.raw"
-        run("truncate", "-s", "512M", template)
+        template, format = lab.hosts[0].mount / "template", "qcow2" if kind == "pool" else "raw"
+        run("qemu-img", "create", "-q", "-f", format, template, "512M")
         atsfs("clone", take(template, "ready"), lab.hosts[0].mount / "disk")
         self.hosts[0].virsh("pool-refresh", "vms")
         xml = self.site.xml(self.hosts[0])
-        text = xml.read_text().replace("'qcow2'", "'raw'")
+        text = xml.read_text().replace("'qcow2'", f"'{format}'")
         if kind == "file":
             text = text.replace("'volume'", "'file'").replace("pool='vms' volume='disk'", f"file='{self.old}/disk'")
         xml.write_text(text)
@@ -134,12 +134,15 @@ def test_a_running_vm_is_moved_and_then_backed_up_migrated_and_recovered(make_si
 
 
 def test_a_move_that_is_killed_leaves_its_guest_running(make_site):
-    site = make_site()
+    site = make_site("pool")
     host = site.hosts[0]
     for stop in ("after snapshot-create", "after blockcopy", "before pivot"):
         with site.move_stopped(host, stop):
             pass
         wait_for_progress(host)
+        if stop == "after snapshot-create":
+            assert "being moved" in atsfs("snapshot", "create", f"{site.source}@late", check=False).stderr
+            host.virsh("blockresize", "guest", "vda", "600M")
     site.atsfs(host, "move", site.old, site.new, "--vm", "guest")
     site.check_is_moved(host)
     wait_for_progress(host)
@@ -163,7 +166,11 @@ def test_a_host_that_dies_in_a_move_loses_no_write(make_site, stop):
         dead.process.kill()
     for lab in site.labs:
         lab.atsfs("evict", lab.hosts[1].mount, "h0")
-    site.atsfs(heir, "vm", "recover", site.new if stop == "after pivot" else site.old, "h0")
+    recovery = site.atsfs(heir, "vm", "recover", site.new if stop == "after pivot" else site.old, "h0", check=False)
+    if recovery.returncode:  # the mirror had only just got its file
+        assert stop == "after blockcopy" and "after its XML was kept" in recovery.stdout
+        heir.virsh("define", site.source.with_name(".domains") / "h0/guest.xml")
+        heir.virsh("start", "guest")
     site.atsfs(heir, "move", site.old, site.new, "--vm", "guest")
     site.check_is_moved(heir)
     site.check_has_all_writes(dead, heir, site.new / "disk")
@@ -179,3 +186,15 @@ def test_a_guest_on_a_socket_is_refused_until_it_is_off(make_site):
     host.virsh("start", "guest")
     assert f"{site.new}/disk" in host.virsh("dumpxml", "guest") and not site.source.exists()
     site.check_has_all_writes(host, host, site.new / "disk")
+
+
+def test_a_guest_writes_nothing_to_its_copy_until_its_new_xml_is_kept(make_site):
+    site = make_site()
+    host, kept = site.hosts[0], site.labs[1].hosts[1].mount / ".domains/h0/guest.xml"
+    with site.move_stopped(host, "before resume"):
+        assert has_file(site.source.with_name(".domains").joinpath("h0/guest.xml").read_text(), ".moving.qcow2")
+    wait_for_progress(host)
+    with site.move_stopped(host, "before resume"):
+        assert has_file(kept.read_text(), f"{site.new}/disk")
+        assert "trusted.atsfs.mirror" not in os.listxattr(site.target)
+    wait_for_progress(host)

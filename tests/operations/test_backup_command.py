@@ -1,8 +1,10 @@
-"""`atsfs backup` on files of no VM. tests/guests/test_vm_backups.py has libvirt's part."""
+"""`atsfs backup` on files of no VM. tests/guests/test_nightly_backup.py has libvirt's part."""
 
+import fcntl
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -167,6 +169,11 @@ def test_an_overlay_is_restored_only_onto_its_backing_file_as_it_was(make_site):
     assert "backing file" in site.restore(overlay, code=1).stderr
     site.restore(base, "--force")
     site.restore(overlay)
+    atsfs("snapshot", "delete", "--all", base)
+    for path in (overlay, base):
+        path.unlink()
+    site.restore(overlay)
+    run("qemu-img", "check", overlay)
 
 
 def test_damage_is_found_named_and_mended_by_the_next_round(make_site):
@@ -233,17 +240,18 @@ def test_a_round_that_is_killed_at_any_step_spoils_nothing(make_site, tmp_path, 
     site = make_site(kind)
     image = image_in(site, size=MiB)
     site.run("--keep", "1")
-    good = [image.read_bytes()]
-    calls = "renameat,linkat,unlink,fsetxattr,wait4"
+    good, by_hand = [image.read_bytes()], take(image, "by-hand")
+    calls = "renameat,linkat,unlink,fsetxattr,wait4,pwrite64"
     for step, attempt in enumerate(killed_at_each_step(site.run_command(), calls, tmp_path)):
         write_at(image, 4096 * step, 4096, step)
         good.append(image.read_bytes())
         is_done = attempt().returncode == 0
         good = good[good.index(site.content_of(image)):]
-        assert len(names(image)) <= 2 and (len(good) == 1 or not is_done)
+        assert len(names(image)) <= 3 and by_hand.exists() and (len(good) == 1 or not is_done)
     assert step > 12
     assert site.run()["sent_bytes"] < MiB
-    assert site.content_of(image) == image.read_bytes() and len(names(image)) == len(site.list()) == 1
+    assert site.content_of(image) == image.read_bytes() and len(site.list()) == 1
+    assert names(image) == ["by-hand", site.list()[0]["name"]]
 
 
 def test_hosts_share_a_round_and_finish_that_of_one_that_dies(make_lab, tmp_path):
@@ -282,3 +290,111 @@ fi
     assert f'atsfs_backup_failed_files{{directory="{second.mount}",destination="{site.address[0]}"}} 0' in (
         without_volume(metrics)
     )
+
+
+def test_a_backup_that_is_delayed_cannot_prune_a_later_one(make_site, tmp_path):
+    """Without the claims, as after a fence."""
+    site, gate = make_site("plain through ssh"), tmp_path / "gate"
+    (note := site.source / "nvram").write_text("old")
+    site.run("--keep", "1")
+    ssh = Path(site.address[2])
+    hold_up = f"""read -r a; echo "$a"; read -r b || exit; echo "$b"; read -r c; touch {gate}
+        while [ -e {gate} ]; do sleep 0.05; done; echo "$c"; exec cat"""
+    ssh.write_text(ssh.read_text().replace("shift\n", f"""shift
+[ -z "$DELAY" ] || {{ bash -c '{hold_up}' | {site.run_command()[0]} backup serve; exit; }}
+""").replace('echo "$', 'printf "%s\\n" "$'))
+    with subprocess.Popen(site.run_command("--parallel", "1"), env=os.environ | {"DELAY": "1"}) as late:
+        wait_until(gate.exists, "its put")
+        for claim in site.source.parent.glob(".backups/claims/*/*"):
+            claim.unlink()
+        note.write_text("new")
+        site.run()
+        ssh.write_text(ssh.read_text().replace("$DELAY", ""))
+        gate.unlink()
+    assert late.returncode == 0 and site.content_of(note) == b"new"
+
+
+def test_no_restore_falls_back_or_leaves_a_file_out_in_silence(make_site):
+    site = make_site()
+    image, other = image_in(site), image_in(site, "other.raw")
+    site.run()
+    before = set(site.destination.glob("data/*/*/*"))
+    write_at(image, 0, 4096, "second")
+    site.run()
+    (disk,) = {one["disk"] for one in site.list(image)}
+    (newest,) = set(site.destination.glob(f"data/*/{disk}/*")) - before
+    newest.unlink()
+    content, copy = image.read_bytes(), site.destination.with_name("copy")
+    assert "missing" in site.restore(image, "--force", code=1).stderr and image.read_bytes() == content
+    assert "web.raw" in site.restore(site.source, "--as", copy, code=1).stderr and os.listdir(copy) == [other.name]
+    next(site.destination.glob(f"records/*/{disk}.json")).unlink()
+    assert disk in site.restore(site.source, "--as", copy, code=1).stderr
+    site.verify(code=1)
+    assert site.overdue() == ["web.raw"]
+
+
+def test_a_job_prunes_only_by_the_rules_of_all_that_have_the_disk(make_site):
+    site = make_site()
+    (site.source / "acme").mkdir()
+    image, tenant = image_in(site, "acme/web.raw"), Site(site.source / "acme", site.destination)
+    for _ in range(3):
+        tenant.run("--keep", "4")
+        site.run("--keep", "1")
+    assert len(site.list()) == 4
+    backup("stop", tenant.source, "--to", *site.address)
+    os.truncate(image, 0)  # it stays the same disk
+    tenant.run()
+    assert len({one["disk"] for one in site.list()}) == 1 and len(site.list()) == 5
+
+
+def test_an_overlay_is_not_restored_to_where_its_header_leads_to_other_content(make_site):
+    site = make_site()
+    base, copy = image_in(site, "base.raw"), site.destination.with_name("copy")
+    for name, backing in (("absolute", base), ("relative", base.name)):
+        run("qemu-img", "create", "-q", "-f", "qcow2", "-F", "raw", "-b", backing, site.source / name)
+    site.run()
+    write_at(base, 0, 4096, "committed")
+    assert "absolute" in site.restore(site.source, "--as", copy, code=1).stderr
+    assert sorted(os.listdir(copy)) == ["base.raw", "relative"]
+
+
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "overwritten"])
+def test_a_restore_that_is_killed_at_any_step_is_finished_by_the_next(make_site, tmp_path, is_lost):
+    """If the image is lost, a night comes in between."""
+    site = make_site()
+    image = image_in(site, size=MiB)
+    content = image.read_bytes()
+    site.run("--keep", "1")
+    command = [site.run_command()[0], "backup", "restore", image, "--from", *site.address, *["--force"] * (not is_lost)]
+    calls = "renameat2,linkat,unlink,setxattr,utimensat,pwrite64,wait4"
+    for step, attempt in enumerate(killed_at_each_step(command, calls, tmp_path)):
+        atsfs("snapshot", "delete", "--all", image)
+        write_at(image, 0, 4096, step)
+        spoilt = image.read_bytes()
+        if is_lost:
+            image.unlink()
+        attempt()
+        assert image.read_bytes() in (content, *[spoilt] * (not is_lost)) if image.exists() else is_lost
+        if is_lost:
+            site.run()
+        if not is_lost or not image.exists():
+            wait_until(lambda: run(*command, check=False).returncode == 0, "what was killed to let go")
+        assert image.read_bytes() == content
+    assert step > 8 and os.listdir(site.source) == ["web.raw"]
+
+
+def test_neither_a_snapshot_in_use_nor_nights_that_fail_stop_later_backups(make_site):
+    site = make_site()
+    image = image_in(site)
+    site.run("--keep", "1")
+    with open(f"{image}@{names(image)[0]}", "rb") as reader:
+        fcntl.lockf(reader, fcntl.LOCK_SH, 1, 201)
+        for night in range(3):
+            write_at(image, 0, 4096, night)
+            assert site.run()["warnings"] and site.content_of(image) == image.read_bytes()
+    assert not site.run()["warnings"] and len(names(image)) == 1
+    for _ in range(3):  # no stream fits
+        write_at(image, 0, MiB, "large")
+        site.run(code=1, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000)))
+        assert len(names(image)) == 1
+    assert site.run()["sent_bytes"] < 2 * MiB and site.content_of(image) == image.read_bytes()

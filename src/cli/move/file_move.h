@@ -11,15 +11,12 @@
 
 namespace atsfs::cli::move {
 
-// A running guest writes to SOURCE with this ending, while SOURCE is copied.
-inline constexpr std::string_view overlay_ending = ".moving.qcow2";
-
 struct FileMove {
   backup::SourceFile source;
   fs::path target;
   std::optional<backup::Definition> vm{};  // of this host, that has the source, overlay or target
 
-  fs::path overlay() const { return source.path().native() + std::string(overlay_ending); }
+  fs::path overlay() const { return overlay_of(source.path()); }
   fs::path draft() const;
 };
 
@@ -28,6 +25,9 @@ struct MoveContext : CopyContext {
   const backup::JobBoard& board;  // of the old volume
 };
 
+// Nothing while another command is moving it.
+Result<std::optional<backup::Claim>> claim_move(const backup::JobBoard& board,
+                                                const backup::SourceVolume& volume, FileId source);
 // Whether the file at `target` is the copy of that source.
 bool is_copy_of(const backup::SourceVolume& volume, FileId source, const fs::path& target);
 // Changes nothing.
@@ -38,7 +38,8 @@ Status move_file(const FileMove& move, const MoveContext& context);
 
 // A source is given a hidden name before it is deleted. This is the name that it had.
 Result<std::optional<std::string>> former_name_of(const fs::path& hidden);
-// Goes on with the deletion if that had been decided, and otherwise gives the name back.
+// For whoever has its claim. Goes on with the deletion if that had been decided, and otherwise
+// gives the name back.
 Status finish_retiring(const backup::SourceVolume& volume, const fs::path& hidden,
                        const fs::path& target);
 
