@@ -180,7 +180,7 @@ def test_scrapes_that_come_together_share_their_snapshots(cast):
             user.do("for client in clients: client.send(b'GET /metrics HTTP/1.0\\r\\n\\r\\n')")
             host.resume()
             user.do("answers.update(client.makefile('rb').read() for client in clients)")
-        assert user.ask("all(b'stopped_guests 0' in answer for answer in answers)")
+        assert user.ask("all(b'} 0' in answer.partition(b'stopped_guests{')[2].splitlines()[0] for answer in answers)")
         return user.ask("len(answers)")
 
     assert snapshots_for_scrapes(at_once=200) < snapshots_for_scrapes(at_once=1) / 4

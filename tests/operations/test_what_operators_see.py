@@ -13,6 +13,7 @@ from operations.test_limit import front_ends, make_image, seconds_for
 from operations.test_tenants import quota, sparse
 from processes import program, wait_until
 from test_fleet_view import LONG, QUICK_BEATS, metrics_of, top, wait_for_warning, wait_until_gone
+from test_monitoring import without_volume
 
 METRICS = ["--metrics", "127.0.0.1:0"]
 
@@ -36,7 +37,7 @@ def test_status_warns_until_a_guest_that_an_error_has_paused_goes_on(cast, cause
         lab.san.fault("medium-error", op="write", sectors=f"{block * 2048}+8")
         assert not guest.writes("B", offset)
     assert re.search(r"/acme/web.raw for \d+ s on h0", wait_for_warning(lab, "guests_wait", peer.mount))
-    assert "\natsfs_waiting_images 1\n" in metrics_of(host)
+    assert "\natsfs_waiting_images 1\n" in without_volume(metrics_of(host))
     quota(lab, image.parent, "off")
     lab.san.clear()
     assert guest.writes("B", offset)
