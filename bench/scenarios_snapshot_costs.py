@@ -107,6 +107,15 @@ def has_packs(subject: Atsfs) -> bool:
     return '"packs"' in subject.lab.atsfs("status", subject.host(0).mount, "--json", check=False).stdout
 
 
+def wait_until_packed(subject: Atsfs, disk: Disk) -> None:
+    def is_due() -> bool:
+        root = subject.lab.atsfs("inspect", disk.path.parent, "root", f"/{disk.path.name}", "--json").stdout
+        return any(copy["fields"]["collection_due"] for copy in json.loads(root)["records"] if "fields" in copy)
+
+    while is_due():
+        time.sleep(0.2)
+
+
 @contextmanager
 def metered_until_freed(subject: Atsfs, hosts: int, blocks: int) -> Iterator[dict[str, float]]:
     goal = subject.counters(range(hosts))["blocks_freed"] + blocks
@@ -160,9 +169,8 @@ def large_week(contest: Contest) -> None:
         size = disk.path.stat().st_size
         hot = dice.sample(range(size // MIB), writes)
         for day in range(days):
-            # A pack's last few versions can be left for the next night.
-            with metered_until_freed(subject, 2, (writes - 15) * (day > 0 and has_packs(subject))):
-                subject.lab.atsfs("snapshot", "create", f"{disk.path}@n{day}")
+            subject.lab.atsfs("snapshot", "create", f"{disk.path}@n{day}")
+            wait_until_packed(subject, disk)
             disk.write_a_page_in_each(hot, day, dice)
         contest.rest([subject])
         disk.path = subject.path(image_name(0), 1)

@@ -32,6 +32,23 @@ Packing is [a merge down](merging-down.md) into a *twin*: a packed version of th
 - **A version can now come back,** by way of a pack, even in the same block. A reader of a snapshot took equal versions for proof that nothing had been freed in between, so it now compares `packings` too.
 - **A file's first pack needs 16 versions, and later ones two,** and a pass that packs nothing is tried three times. The next snapshot tries again.
 
+## Measured
+
+`./dev bench deletion`: eight hosts, 4,096 changed pages, an array of 1 ms. These are single runs on a busy machine, so trust the counts and not the hours.
+
+| | Before | After | Aim |
+|---|---:|---:|---:|
+| Space for each changed byte, with the planes' map blocks | 256 | 3.0 | 16 |
+| Bytes moved for each changed byte, to delete a snapshot | 3.3 | 3.45 | 10 |
+| The same, with the packing before it | 3.3 | 6.9 | 10 |
+| A night of 15,000 disks, scaled from eight | 0.5 h | 1.3 h | 2 h |
+
+A write into a hole, or a clone's first into a MiB, still keeps a block. On a large image with few changes the map blocks count most: 2 MiB for each plane of each 25 GiB.
+Merging two packed nights of 300 pages left 17 more blocks than before, since each pass of 32 versions gets a pack. Twelve of those were unpacked leftovers, which are now packed too.
+
+The list of a snapshot's changes now shares its leaves with the reads that follow, which by arithmetic halves what `send -i` reads. `info` reads a page's two copies at once.
+Neither was measured. The rest of [what stands in the way](leaves-in-use.md#what-stands-in-the-way-of-send--i) is unchanged, and packing adds a plane.
+
 ## Other designs
 
 | Design | Why not |
