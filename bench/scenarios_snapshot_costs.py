@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from contest import OURS, Contest, WrongAnswer
-from subjects import MIB, Atsfs, image_name, in_parallel
+from subjects import LARGEST_IMAGE, MIB, Atsfs, in_parallel
 
 PAGE = 4096
 PAGES_PER_MIB = MIB // PAGE
@@ -165,7 +165,7 @@ def large_week(contest: Contest) -> None:
     """An aged image of 4 TiB has seven snapshots, between which the same 1,500 blocks were written and packed."""
     days, writes, reads = contest.scaled((7, 1500, 1000), (2, 20, 20))
     for subject in fresh_subjects(contest, hosts=2, percent_full=90):
-        dice, disk = random.Random(contest.round), Disk(subject.path(image_name(0), 0))
+        dice, disk = random.Random(contest.round), Disk(subject.path(LARGEST_IMAGE, 0))
         size = disk.path.stat().st_size
         hot = dice.sample(range(size // MIB), writes)
         for day in range(days):
@@ -173,7 +173,7 @@ def large_week(contest: Contest) -> None:
             wait_until_packed(subject, disk)
             disk.write_a_page_in_each(hot, day, dice)
         contest.rest([subject])
-        disk.path = subject.path(image_name(0), 1)
+        disk.path = subject.path(LARGEST_IMAGE, 1)
         with disk.opened() as guest:
             os.pwrite(guest, mmap.mmap(-1, PAGE), 0)  # which takes the lease
             with metered(subject) as cold:
