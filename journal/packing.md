@@ -69,4 +69,5 @@ Neither was measured. The rest of [what stands in the way](leaves-in-use.md#what
 - **Packing first waited until no merge was left.** Deleting a middle snapshot then unpacked the whole image, filled the volume, and stayed so, since the remaining merges waited for blocks.
   One unreadable page did the same. An independent test found both; five versions in the scenarios had been too few to show it.
 - A pack's entry first went leftwards from a member, in its plane. In a full leaf all piled up on one MiB, and each took a plane: 121 for 60 snapshots. It now goes to the leaf's MiB with the fewest entries.
+- **Still open:** two packed versions can merge into one of over 64 pages, which keeps its block. So that deletion takes space: 90 MiB, for 40 pages a night in each MiB. Leaving such pairs apart would cost a plane each.
 - The exhaustive test of versions knows nothing of packs, and there is no Spin model of unpacking.
