@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from contest import OURS, Contest, WrongAnswer
-from subjects import MIB, Atsfs, image_name, in_parallel
+from subjects import LARGEST_IMAGE, MIB, Atsfs, in_parallel
 
 PAGE = 4096
 PAGES_PER_MIB = MIB // PAGE
@@ -107,6 +107,15 @@ def has_packs(subject: Atsfs) -> bool:
     return '"packs"' in subject.lab.atsfs("status", subject.host(0).mount, "--json", check=False).stdout
 
 
+def wait_until_packed(subject: Atsfs, disk: Disk) -> None:
+    def is_due() -> bool:
+        root = subject.lab.atsfs("inspect", disk.path.parent, "root", f"/{disk.path.name}", "--json").stdout
+        return any(copy["fields"]["collection_due"] for copy in json.loads(root)["records"] if "fields" in copy)
+
+    while is_due():
+        time.sleep(0.2)
+
+
 @contextmanager
 def metered_until_freed(subject: Atsfs, hosts: int, blocks: int) -> Iterator[dict[str, float]]:
     goal = subject.counters(range(hosts))["blocks_freed"] + blocks
@@ -156,16 +165,15 @@ def large_week(contest: Contest) -> None:
     """An aged image of 4 TiB has seven snapshots, between which the same 1,500 blocks were written and packed."""
     days, writes, reads = contest.scaled((7, 1500, 1000), (2, 20, 20))
     for subject in fresh_subjects(contest, hosts=2, percent_full=90):
-        dice, disk = random.Random(contest.round), Disk(subject.path(image_name(0), 0))
+        dice, disk = random.Random(contest.round), Disk(subject.path(LARGEST_IMAGE, 0))
         size = disk.path.stat().st_size
         hot = dice.sample(range(size // MIB), writes)
         for day in range(days):
-            # A pack's last few versions can be left for the next night.
-            with metered_until_freed(subject, 2, (writes - 15) * (day > 0 and has_packs(subject))):
-                subject.lab.atsfs("snapshot", "create", f"{disk.path}@n{day}")
+            subject.lab.atsfs("snapshot", "create", f"{disk.path}@n{day}")
+            wait_until_packed(subject, disk)
             disk.write_a_page_in_each(hot, day, dice)
         contest.rest([subject])
-        disk.path = subject.path(image_name(0), 1)
+        disk.path = subject.path(LARGEST_IMAGE, 1)
         with disk.opened() as guest:
             os.pwrite(guest, mmap.mmap(-1, PAGE), 0)  # which takes the lease
             with metered(subject) as cold:
