@@ -15,7 +15,9 @@ I expected the copies to be the limit. **It was the sessions:** a host opened mo
 
 With digests, data had passed through a buffer, and was copied out by a loop. Now it is received in place and checked there. That took a read from 910 to 800 us of CPU time.
 
-Growth stays at 0.8. Each MiB costs two commands, and 1,400 us of CPU time against thick's 850: the proxy copies it, and only we compute digests.
+With default settings, in three later rounds, reads were 0.89, 0.95 and 0.80 of thick's, and growth 0.56, 0.87 and 0.76. **Both miss their 0.95.**
+
+Growth stays behind. Each MiB costs two commands, and 1,400 us of CPU time against thick's 850: the proxy copies it, and only we compute digests.
 
 ## First writes
 
@@ -32,8 +34,9 @@ A write costs 1.04 commands, so **the limit is the core, and not the three comma
 
 Of the core's samples about a third are in waking workers, up to a fifth in searching for the reserve, and most of the rest in the steps. One region in 400 is of the reserve, so each claim decodes some 400.
 Each worker was just below the rate at which it polls. So a request that goes to the core now counts threefold towards that.
+In three rounds that made 331, 358 and 374 thousand against 313, 356 and 321, for 24.0 us of CPU time against 21.7. That is hardly beyond the noise. Thick made 431, 422 and 441.
 
-**It misses its 1.1.** That needs a second thread that maps blocks, or a core that neither wakes nor searches.
+**At 0.85 it misses its 1.1.** That needs a second thread that maps blocks, or a core that neither wakes nor searches.
 
 ## Few keys
 

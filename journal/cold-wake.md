@@ -1,6 +1,6 @@
 # A thread that wakes is cold
 
-**Result.** A quiet first write is about 90 us shorter. In one round at full size the number was 0.96, where the build before had 1.13. **It misses its 0.90.**
+**Result.** A quiet first write is 30 to 90 us shorter, by the run. In a single round at full size the number was 0.96, where the build before had 1.13; rounds differ by 0.1. **It misses its 0.90.**
 
 ## The problem
 
@@ -45,6 +45,8 @@ That also keeps kicks that bring nothing from waking a worker. The proxy waits a
 | Move the next thread to this core, and then ring | Its wake fell from 38 to 16, the move took 8, and the whole write gained nothing. |
 | The kick wakes the worker too | 0 to 9. **The trial was flawed:** in a third of the requests the ring had probably moved to another worker. Done right it might save 20, but QEMU's descriptors would be back in the daemon. |
 
+A footprint's arguments must read nothing that another thread changes. Two did, and ThreadSanitizer found them.
+
 ## What stands in the way
 
 One round of the storm, with 48 hosts on an aged 200 TiB and 32 quiet cores. The time limit ended the later rounds.
@@ -65,7 +67,13 @@ One round of the storm, with 48 hosts on an aged 200 TiB and 32 quiet cores. The
 
 Their first write takes the same three commands and wake-ups as a hole's. It ran 80 us before the send and 35 after the reply, where a hole's had about 60 and 24.
 The rest is more cold code: versions, the promise, and a search of a bitmap bit by bit. That is now in the list and the footprint, and the search skips full words.
-The rise from 1.26 to 1.44 probably came with the ring proxies, which the older figure lacked. **The gain was not timed,** and the second visit remains.
+The rise from 1.26 to 1.44 probably came with the ring proxies, which the older figure lacked. The second visit remains, and **the regression is not cured:**
+
+| Three rounds of 48 hosts, with no reserve | Typical write, us | p99 | Own code |
+|---|---|---|---|
+| Thick | 618, 569, 561 | 1,160, 983, 954 | 47 |
+| b94ca050 | 836, 791, 840 | 1,650, 1,310, 1,370 | 128 |
+| Now | 778, 791, 807 | 1,470, 1,360, 1,340 | 117 |
 
 ## When nothing is ready
 
