@@ -269,4 +269,5 @@ The reviewers and testers that the journal mentions were models.
 - [A second reading of the tests of notes and names](reviews/changed-tests-of-notes-and-names.md)
 - [A second reading of the tests that changed with one format and the gate](reviews/changed-tests-of-one-format.md)
 - [A second reading of the tests that changed with the flat path](reviews/changed-tests-of-the-flat-path.md)
+- [A second reading of the tests that changed with packs and backups](reviews/changed-tests-of-packs-and-backups.md)
 - [What atsfs promises](reviews/promises-by-an-outsider.md)
