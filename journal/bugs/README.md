@@ -686,3 +686,4 @@ Below, each is in one family, and the largest family comes first. The families a
 - [Three groups of benchmarks drew no plot](three-benchmarks-drew-nothing.md)
 - [With timed fencing, a worker sent the core's large writes](timed-fencing-on-a-worker.md)
 - [A second thread read on after a damaged PDU](reading-on-after-a-damaged-pdu.md)
+- [A test waited for a flush that needed no command](a-flush-that-need-not-wait.md)

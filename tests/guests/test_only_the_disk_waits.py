@@ -3,6 +3,7 @@
 import contextlib
 import os
 import string
+import time
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ from processes import wait_until
 
 __all__ = ["make_site"]
 WRITE = "dd if=/dev/zero bs=4k count=1 oflag=direct 2>/dev/null"
+VOUCHER_SECONDS = 0.05  # for so long, a write vouches for an fsync (SyncVouchers::lifetime)
 
 
 def file_disk(lab, name, is_exported, aio, has_a_thread):
@@ -52,6 +54,7 @@ def stall_a_write_behind_a_flush(lab, guest, disks, files):
     """Returns QEMU's threads that wait for a file's lock."""
     on_each(guest, disks, f"{WRITE} of=$disk")
     guest.run("wait")
+    time.sleep(2 * VOUCHER_SECONDS)  # or a flush might need no command, and so not wait
     lab.san.fault("stall")
     lab.san.wait_until_held()
     on_each(guest, disks, "sync $disk")
