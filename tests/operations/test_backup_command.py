@@ -347,6 +347,22 @@ def test_a_job_prunes_only_by_the_rules_of_all_that_have_the_disk(make_site):
     assert len({one["disk"] for one in site.list()}) == 1 and len(site.list()) == 5
 
 
+def test_a_disk_that_enters_a_job_with_a_shorter_rule_keeps_its_history(make_site):
+    site = make_site()
+    gold, scratch = (Site(site.source / name, site.destination) for name in ("gold", "scratch"))
+    for job in (gold, scratch):
+        job.source.mkdir()
+    image = image_in(gold)
+    for _ in range(3):
+        gold.run("--keep", "4")
+    image.rename(scratch.source / image.name)
+    scratch.run("--keep", "1")
+    assert len(site.list()) == 4
+    scratch.run()
+    scratch.run()  # the oldest is no longer among the newest four
+    assert len(site.list()) == 3
+
+
 def test_an_overlay_is_not_restored_to_where_its_header_leads_to_other_content(make_site):
     site = make_site()
     base, copy = image_in(site, "base.raw"), site.destination.with_name("copy")

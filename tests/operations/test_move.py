@@ -11,6 +11,7 @@ from backup_site import Site, killed_at_each_step
 from backups import atsfs, listed, names, take, write_at
 from mounted import MiB, opened, run
 from processes import program
+from qemu_io import QemuIo
 
 
 @pytest.fixture(scope="module")
@@ -56,6 +57,16 @@ def test_an_image_keeps_its_snapshots_limit_and_backup_chain(here, new, tmp_path
     site = Site(new, tmp_path / "backups")
     assert site.run()["sent_bytes"] < MiB and len({one["disk"] for one in site.list()}) == 1
     assert site.content_of(new / "web.raw") == before[0]
+
+
+def test_it_says_that_a_file_has_moved_although_its_old_snapshot_is_in_use(here, new):
+    write_at(image := here / "web.raw", 0, 3 * MiB)
+    snapshot, before = take(image, "monday"), image.read_bytes()
+    with QemuIo(snapshot, "raw", "on", "-r"):
+        (left,) = move(image, new, code=1)["left"]
+    assert "it has moved" in left["problem"] and (new / image.name).read_bytes() == before
+    move(image, new)
+    assert not os.listdir(here)
 
 
 def test_a_directory_is_emptied_and_its_clones_stay_thin(here, new):

@@ -10,7 +10,7 @@ from processes import ROOT
 BUDGETS = {
     "CHANGELOG.md": 3500,
     "CONTRIBUTING.md": 660,
-    "README.md": 1160,
+    "README.md": 1140,
     "SECURITY.md": 300,
     "docs/architecture.md": 3750,
     "docs/array-freedoms.md": 3100,

@@ -111,6 +111,7 @@ class GroupBackup {
     Backup& backup = member.backup;
     backup.volume = source.volume->id;
     backup.job = order_.job.id;
+    backup.keep = order_.job.keep;
     backup.hour = order_.job.round.hour;
     ASSIGN(backup.file, facts_of(*source.volume, source.place, member.disk.file.number()));
     for (const OpenDisk& fellow : order_.disks) backup.together.push_back(fellow.identity);

@@ -94,6 +94,16 @@ Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
                   [&](const Backup& one) { return one.job != job && rules.contains(one.job); });
     kept.merge(rule.choose(its));
   }
+  Rules former;  // the last rule of each job that no longer has the disk
+  for (const Backup& one : record.backups) {
+    if (!rules.contains(one.job)) former[one.job] = one.keep;
+  }
+  for (const auto& [job, text] : former) {
+    ASSIGN(const KeepRule rule, KeepRule::parse(text.empty() ? "all" : text));
+    for (const uint64_t identity : rule.choose(record.backups)) {
+      if (record.find(identity)->job == job) kept.insert(identity);
+    }
+  }
   return std::erase_if(record.backups,
                        [&](const Backup& one) { return !kept.contains(one.identity); }) > 0;
 }

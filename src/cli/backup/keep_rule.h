@@ -29,6 +29,7 @@ class KeepRule {
 using Rules = std::map<std::string, std::string>;
 
 // Each job's rule chooses among its own backups, and those of jobs that no longer have the disk.
+// Those also stay for as long as their own job's last rule would keep them, counting all backups.
 // Returns whether any has gone from the record.
 Result<bool> drop_expired(DiskRecord& record, const Rules& rules);
 

@@ -54,6 +54,7 @@ struct Backup {
   int64_t hour = 0;         // when its round began, since 1970 by the local calendar
   std::string consistency;  // "frozen", "idle" or "crash"
   std::string volume, job;
+  std::string keep;  // that job's rule at the time
   FileFacts file;
   uint64_t follows = 0;  // the newest that the destination had before this one was taken
   std::vector<FileFacts> backing_files;  // each one's path is as the header above it has it
@@ -66,7 +67,7 @@ struct Backup {
   bool is_sound() const { return !is_damaged && !is_missing; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backup, identity, name, time, hour, consistency,
-                                                volume, job, file, follows, backing_files, vm,
+                                                volume, job, keep, file, follows, backing_files, vm,
                                                 together, is_whole, is_damaged, is_missing)
 
 struct DiskRecord {

@@ -138,7 +138,7 @@ int print(const Plan& plan, const Survey& survey, backup::Meter& meter, const Op
   OrderedJson moved = OrderedJson::array(), left = moved;
   auto leave = [&](const std::string& path, const std::string& problem) {
     left.push_back({{"path", path}, {"problem", problem}});
-    meter.complain(fmt::format("{} stays: {}", path, problem));
+    meter.complain(fmt::format("{} is not done: {}", path, problem));
   };
   for (const PlannedMove& one : plan) {
     const std::string path = one.move.source.path();

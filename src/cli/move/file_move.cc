@@ -348,7 +348,11 @@ Status finish_retiring(const backup::SourceVolume& volume, const fs::path& hidde
   if (!name) return fail(Code::invalid, "{} is not from a move", hidden.string());
   if (!is_moved) return rename_to_a_free_name(hidden, hidden.parent_path() / *name);
   if (is_copy_of(volume, FileId::from_inode_number(inode), target)) TRY(delete_checkpoints(target));
-  return backup::discard(hidden);
+  const Status discarded = backup::discard(hidden);
+  if (discarded) return ok();
+  return fail(discarded.error().code,
+              "it has moved to {}, but the old file is only hidden, so run this again: {}",
+              target.string(), discarded.error().message);
 }
 
 }  // namespace atsfs::cli::move
