@@ -5,6 +5,7 @@ reaches 10.0.N.x by its cable N, which is 1 or 2. A third cable joins the two ho
 brings the test's ssh. Nothing leads to a mirror, so whatever is to be installed must be in PACKAGES.
 """
 
+import collections
 import hashlib
 import json
 import socket
@@ -175,11 +176,18 @@ class DebianHost:
 
     def wait_until(self, script):
         """Returns its output, once it succeeds."""
+        outputs = collections.Counter()
+
         def succeeded():
             assert self.process.poll() is None, f"the QEMU of {self.name} has ended"
             done = self.attempt(f"( {script} ) || {{ sleep 1; false; }}")
+            outputs[done.stdout] += 1
             return done.returncode == 0 and [done.stdout]
-        return wait_until(succeeded, f"`{script}` on {self.name}", PATIENCE_SECONDS)[0]
+        try:
+            return wait_until(succeeded, f"`{script}` on {self.name}", PATIENCE_SECONDS)[0]
+        except TimeoutError as error:
+            error.add_note("It printed:\n" + "\n".join(output for output, _ in outputs.most_common(3)))
+            raise
 
     def copy_in(self, path):
         with open(path, "rb") as file:
