@@ -20,7 +20,10 @@ A daemon could have remembered the list of its last guest, but `--last` is also 
 [A review](../reviews/three-more-proofs.md) found that a name with a protocol, or a chain through other storage, hid a base from both options. `--last` now refuses any name that it cannot follow.
 `--no-media` no longer goes by the headers: it leaves out only files that are marked rewritable. So a Proxmox VM is now refused if its ISO was replaced while it was hibernated.
 
-**What remains.** A guest that writes nothing on the base's volume, for which no word is given at all, and with `--last` a base that no header names. [Neither cure is built](../what-no-host-can-cure.md#a-base-that-no-ticket-covers).
+That refusal kept a Proxmox VM with such an overlay from waking, since the plug-in is told of a hibernation only when its QEMU has ended. `./dev test --all` showed it.
+The plug-in now gives `--just-ended`, which takes the named bases as they stand. A write in the moment between is missed, as it was before.
+
+**What remains.** That moment. A guest that writes nothing on the base's volume, for which no word is given at all, and with `--last` a base that no header names. [Neither cure is built](../what-no-host-can-cure.md#a-base-that-no-ticket-covers).
 
 **Not chosen.**
 

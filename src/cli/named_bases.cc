@@ -8,12 +8,21 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "cli/snapshot_calls.h"
 #include "guest/saved_bases.h"
 #include "image/snapshot_id.h"
 #include "layout/qcow2.h"
 
 namespace atsfs::cli {
 namespace {
+
+Result<SavedBase> as_of_now(const NamedBase& base) {
+  ASSIGN(const Json answer,
+         call_through_restarts(base.path, {{"command", "last_ticket"}, {"inode", base.inode}}));
+  ASSIGN(const uint32_t written_in, field<uint32_t>(answer, "written_in"));
+  // A writer may have begun since the guest ended.
+  return SavedBase{base.inode, {answer.value("is_held", true) ? 0 : written_in + 1}};
+}
 
 // Empty unless it is a qcow2 overlay.
 Result<std::string> read_name_of_base(const std::filesystem::path& image) {
@@ -66,6 +75,9 @@ Result<std::string> list_bases(const std::string& image, const std::string& know
   for (const NamedBase& base : named) {
     if (SnapshotId::is_inode_number(base.inode)) {
       text += to_string(SavedBase{base.inode, {}});
+    } else if (which == Listed::as_of_now) {
+      ASSIGN(const SavedBase present, as_of_now(base));
+      text += to_string(present);
     } else if (which == Listed::only_snapshots) {
       return fail(Code::invalid,
                   "{} has the backing file {:?}, and nothing shows how that stood when its last "

@@ -12,6 +12,7 @@ namespace atsfs::cli {
 enum class Listed {
   all,             // what the daemon has listed, and the snapshots that the headers name
   only_snapshots,  // the guest has ended, so it fails if they name anything else
+  as_of_now,       // it has only just ended: whatever they name, as it stands now
 };
 
 struct NamedBase {

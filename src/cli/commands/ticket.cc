@@ -15,6 +15,7 @@ struct Options {
   std::string image;
   std::optional<int32_t> process;
   bool last = false, no_media = false, json = false;
+  bool just_ended = false;
 };
 
 // The holder comes before a guest that has stopped, and that before one that has yet to run.
@@ -54,7 +55,8 @@ Result<int> print_last(const Options& options, Json request) {
   for (int looks_left = 100; looks_left > 0; --looks_left) {
     ASSIGN(const Json answer, call_through_restarts(options.image, request));
     if (const auto ticket = field<std::string>(answer, "ticket")) {
-      ASSIGN(const std::string bases, list_bases(options.image, "", Listed::only_snapshots));
+      const Listed which = options.just_ended ? Listed::as_of_now : Listed::only_snapshots;
+      ASSIGN(const std::string bases, list_bases(options.image, "", which));
       return print(options, *ticket + bases, nullptr);
     }
     if (!answer.value("is_held", false))
@@ -106,6 +108,9 @@ Action define(CLI::App& app) {
   app.add_flag("--last", options->last,
                "That of the guest that ended last. Ask at once, since another may follow it")
       ->excludes("--process");
+  app.add_flag("--just-ended", options->just_ended,
+               "That guest ended a moment ago, so cover its backing files as they stand now")
+      ->needs("--last");
   app.add_flag(
       "--no-media", options->no_media,
       "Leave out the files whose attribute user.atsfs.rewritable is 1, which may be made anew");

@@ -43,7 +43,8 @@ sub hibernated_vm($image) {
 
 # With no process, the guest is the one that has just ended. A start may make a medium anew.
 sub note_hibernation($image, $state, $process = undef) {
-    my $ticket = atsfs('ticket', $image, '--no-media', $process ? ('--process', $process) : '--last');
+    my $ticket = atsfs('ticket', $image, '--no-media',
+        $process ? ('--process', $process) : ('--last', '--just-ended'));
     set_attribute($image, $NOTE, "ticket $ticket $state");
     return;
 }
