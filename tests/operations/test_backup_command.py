@@ -353,14 +353,16 @@ def test_a_disk_that_enters_a_job_with_a_shorter_rule_keeps_its_history(make_sit
     for job in (gold, scratch):
         job.source.mkdir()
     image = image_in(gold)
-    for _ in range(3):
-        gold.run("--keep", "4")
+    yesterday, today, tomorrow = (os.environ | {"TZ": f"XXX{hours:+}"} for hours in (24, 0, -24))
+    gold.run("--keep", "2d", env=yesterday)
+    (first,) = site.list()
     image.rename(scratch.source / image.name)
-    scratch.run("--keep", "1")
-    assert len(site.list()) == 4
-    scratch.run()
-    scratch.run()  # the oldest is no longer among the newest four
-    assert len(site.list()) == 3
+    for day in (yesterday, today):
+        scratch.run("--keep", "1", env=day)
+        assert len(site.list()) == 2 and first["name"] in {one["name"] for one in site.list()}
+    scratch.run(env=tomorrow)
+    (last,) = site.list()
+    assert last["name"] != first["name"]
 
 
 def test_an_overlay_is_not_restored_to_where_its_header_leads_to_other_content(make_site):

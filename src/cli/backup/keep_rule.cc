@@ -1,5 +1,6 @@
 #include "cli/backup/keep_rule.h"
 
+#include <algorithm>
 #include <charconv>
 
 namespace atsfs::cli::backup {
@@ -84,6 +85,13 @@ std::set<uint64_t> KeepRule::choose(const std::vector<Backup>& backups) const {
   return kept;
 }
 
+bool KeepRule::has_run_out(const Backup& last, const Backup& newest) const {
+  return !counts_.empty() && std::ranges::all_of(counts_, [&](const auto& term) {
+    const auto [unit, count] = term;
+    return unit != each_backup && period_of(newest, unit) - period_of(last, unit) >= count;
+  });
+}
+
 Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
   if (rules.empty()) return false;
   std::set<uint64_t> kept;
@@ -94,14 +102,15 @@ Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
                   [&](const Backup& one) { return one.job != job && rules.contains(one.job); });
     kept.merge(rule.choose(its));
   }
-  Rules former;  // the last rule of each job that no longer has the disk
+  std::map<std::string, const Backup*> former;  // the last of each job that no longer has the disk
   for (const Backup& one : record.backups) {
-    if (!rules.contains(one.job)) former[one.job] = one.keep;
+    if (!rules.contains(one.job)) former[one.job] = &one;
   }
-  for (const auto& [job, text] : former) {
-    ASSIGN(const KeepRule rule, KeepRule::parse(text.empty() ? "all" : text));
-    for (const uint64_t identity : rule.choose(record.backups)) {
-      if (record.find(identity)->job == job) kept.insert(identity);
+  for (const auto& [job, last] : former) {
+    ASSIGN(const KeepRule rule, KeepRule::parse(last->keep.empty() ? "all" : last->keep));
+    if (rule.has_run_out(*last, record.backups.back())) continue;
+    for (const Backup& one : record.backups) {
+      if (one.job == job) kept.insert(one.identity);
     }
   }
   return std::erase_if(record.backups,

@@ -18,6 +18,8 @@ class KeepRule {
   std::optional<size_t> most_kept() const;
   // By identity. The newest that is whole and sound is always among them, and so is the newest.
   std::set<uint64_t> choose(const std::vector<Backup>& backups) const;
+  // Whether all its periods lie between these two. A bare number has none, and never runs out.
+  bool has_run_out(const Backup& last, const Backup& newest) const;
 
  private:
   void choose_among(const std::vector<const Backup*>& newest_first, std::set<uint64_t>& kept) const;
@@ -29,7 +31,7 @@ class KeepRule {
 using Rules = std::map<std::string, std::string>;
 
 // Each job's rule chooses among its own backups, and those of jobs that no longer have the disk.
-// Those also stay for as long as their own job's last rule would keep them, counting all backups.
+// But all of those stay until their own job's last rule has run out.
 // Returns whether any has gone from the record.
 Result<bool> drop_expired(DiskRecord& record, const Rules& rules);
 
