@@ -1,5 +1,7 @@
 """The packaged unit under a real systemd, in a guest: only a stop ends the mount's open files."""
 
+import os
+
 from guest import Guest, build_initramfs
 from processes import ROOT, on_emulator_cores, program, wait_until
 from kernel_host import DAEMON
@@ -41,7 +43,9 @@ def test_open_files_outlive_a_crash_a_restart_and_an_upgrade_but_not_a_stop(make
     initramfs = build_initramfs(
         tmp_path / "initramfs", ["virtio_pci", "virtio_net", "fuse"], files=files, script=START,
         programs=[program("atsfs"), "/lib/systemd/systemd", "systemctl"])
-    with Guest(initramfs, ["-nic", "user,model=virtio-net-pci"], memory_mib=768,
+    # Its files may take half of its memory, and the upgrade holds the program twice.
+    memory_mib = 512 + 4 * (os.path.getsize(program("atsfs")) >> 20)
+    with Guest(initramfs, ["-nic", "user,model=virtio-net-pci"], memory_mib=memory_mib,
                wrapper=on_emulator_cores()) as guest:
         guest.wait_until_ready()
         wait_until(lambda: guest.attempt("sleep 0.3; pidof atsfs-keeper")[0] == 0, "the mount", 120)
