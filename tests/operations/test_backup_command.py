@@ -365,6 +365,21 @@ def test_a_disk_that_enters_a_job_with_a_shorter_rule_keeps_its_history(make_sit
     assert last["name"] != first["name"]
 
 
+def test_a_disk_that_comes_back_to_a_job_keeps_that_jobs_days(make_site):
+    site = make_site()
+    gold, scratch = (Site(site.source / name, site.destination) for name in ("gold", "scratch"))
+    for job in (gold, scratch):
+        job.source.mkdir()
+    image, yesterday = image_in(gold), os.environ | {"TZ": "XXX+24"}
+    gold.run("--keep", "7d", env=yesterday)
+    (first,) = site.list()
+    image = image.rename(scratch.source / image.name)
+    scratch.run("--keep", "1", env=yesterday)
+    image.rename(gold.source / image.name)
+    gold.run()
+    assert first["name"] in {one["name"] for one in site.list()}
+
+
 def test_an_overlay_is_not_restored_to_where_its_header_leads_to_other_content(make_site):
     site = make_site()
     base, copy = image_in(site, "base.raw"), site.destination.with_name("copy")

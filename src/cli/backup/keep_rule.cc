@@ -101,6 +101,9 @@ Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
     std::erase_if(its,
                   [&](const Backup& one) { return one.job != job && rules.contains(one.job); });
     kept.merge(rule.choose(its));
+    // Another's backup takes the place of none of its own, since it may not outlast that.
+    std::erase_if(its, [&](const Backup& one) { return one.job != job; });
+    kept.merge(rule.choose(its));
   }
   std::map<std::string, const Backup*> former;  // the last of each job that no longer has the disk
   for (const Backup& one : record.backups) {
