@@ -183,7 +183,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 ## The test equipment
 
 - [Keeping the benchmark fair](benchmark.md), [an array that polls](mending-the-benchmark.md), and [where the time goes](where-the-time-goes.md)
-- [Every round after the flat path](rounds-of-the-flat-path.md)
+- [Every round after the flat path](rounds-of-the-flat-path.md), and [after the scheduler](rounds-after-the-scheduler.md)
 - [Where the number goes](the-number.md)
 - [What snapshots cost, on a quiet machine](cost-of-snapshots.md)
 - [Speed with the default settings, on a quiet machine](speed-with-defaults.md)

@@ -68,3 +68,34 @@ That wins back what the ring proxies had cost, and no more: ed8c2640 had 1.27 ms
 - **A busy host's first writes** stop at 341,000 a second, where its overwrites reach 945,000 and the bare LUN's first writes 964,000. Three commands each, and the one baton, are the suspects. This run does not tell them apart.
 - **Reads of 1 MiB** take 941 us of processor time against thick's 492, and reach 0.63 of its rate. On a socket the proxy copies the data once more, and only we compute digests. Neither was measured by itself.
 - **Fresh clones got worse:** 1.44 of thick's p99, where ca7398d8 had 1.26. Nobody has traced that.
+
+## After the scheduler and the cold wake
+
+This is 46a540c6, with [the scheduler](scheduler.md) and [the changes for a thread that wakes cold](cold-wake.md), again on another machine of the same kind.
+The hypervisor stole up to 7.4% of the time from the bare LUN, 7.1% from thick and 2.2% from us. [Every round](rounds-after-the-scheduler.md) is kept.
+
+| | The array alone | Bare LUN | Thick | qcow2 | 46a540c6 |
+|---|---|---|---|---|---|
+| Storm: the typical write, ms | 0.2 | 0.39 (0.40) | 0.61 (0.63) | 0.62 (0.63) | 0.72 (0.76) |
+| The slowest 1%, ms | 0.2 | 0.66 (0.69) | 1.06 (1.10) | 1.10 (3.39) | 1.21 (1.26) |
+| Job: half of the hosts have ended, s | 0.30 | 0.64 (0.70) | 1.09 (1.10) | 1.10 (1.10) | 1.14 (1.14) |
+| 90% have | 0.30 | 0.65 (0.70) | 1.10 (1.11) | 1.10 (1.11) | 1.15 (1.16) |
+| The last has | 0.30 | 0.65 (0.72) | 1.11 (1.12) | 1.11 (1.12) | 1.16 (1.17) |
+| **For one write of the job's first 90%, us:** | | | | | |
+| The guest computes; is in the kernel; waits for a core | | 37; 51; 32 | 22; 33; 58 | 22; 32; 64 | 21; 27; 72 |
+| Its server computes | | | 51 | 53 | 89 |
+| It sends, receives and wakes others, in the kernel | | | 111 | 111 | 141 |
+| It waits for a core | | | 134 | 146 | 115 |
+| Its threads are woken, times | | | 2.5 | 2.6 | 4.9 |
+| The array's service time, which stands for the disk | 200 | 200 | 200 | 200 | 200 |
+| The array's threads run; wait for a core | | 102; 58 | 118; 75 | 118; 77 | 125; 247 |
+| The servers of the last 10% wait for a core | | | 141 | 157 | 118 |
+
+**What it says.** Little has moved. The job still takes 3.9 times the limit, and 1.8 times what the bare LUN needs. The last host ends 1% after the 90%, and no write waited for space.
+The storm's typical write is about 100 us behind thick's, where it was 160. **The number did not improve:** it is 1.14 (1.19), where it was 1.10 (1.21). The single round of 0.96 in [the cold wake](cold-wake.md) was not repeated.
+
+- **The server costs what it did:** 230 us of processor time for a write of the job, against thick's 162, and 4.9 wake-ups against 2.5. The hop through the proxy remains.
+- **Our rounds grew slower in turn:** a p99 of 1.12, 1.21 and 1.26 ms, and 90, 111 and 111 us of our own code in the storm. Thick's did not. The stolen time rose with them, and they share one volume. This run does not tell those causes apart.
+- **Three commands for one:** the array's threads wait 247 us for a core for each of our writes, and 75 for thick's.
+- **Reads of 1 MiB** rose from 0.63 of thick's rate to 0.95, with [more sessions](busy-rates.md). They still take twice thick's processor time.
+- **Fresh clones** are at 1.41 (1.44), where they were at 1.44 (1.59).
