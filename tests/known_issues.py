@@ -1,4 +1,4 @@
-"""Tests of bugs that are still open. docs/known-issues.md names each of them.
+"""Tests of bugs that are still open. tests/known/issues.tsv names each of them.
 
 Such a test asks for the right behaviour with `expect`. That alone is its expected failure: any
 other assertion or exception fails the test as usual.
