@@ -191,6 +191,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The figures of earlier releases](older-figures.md), with [every row of 0.1](older-figures/table.md) and [a last look at it](older-figures/last-look.md)
 - [The simulated SAN: threads, locks and files](san-threads-and-files.md)
 - [Making `--latency 200us` add 200 us](san-latency.md)
+- [What the simulated array speaks, and where it does not conform](san-conformance.md)
 - [Two faults of the emulator that looked like ours](test-guests.md)
 - [Budgets by count](budgets.md)
 - [One queue for all tests](test-queue.md)
@@ -201,6 +202,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 
 - [Whole hosts: one package, a late array, and a guide that is run](whole-hosts.md)
 - [Simplifying the first version](simplifying.md)
+- [Finer points that left the reference pages](finer-points-of-the-reference.md)
 - [An open file as a state machine](image-states.md)
 
 ## What the checks found

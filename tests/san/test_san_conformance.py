@@ -9,7 +9,7 @@ import pytest
 
 from guest import Guest, build_initramfs
 
-# With the number of tests in each. docs/san.md says which other suites fail, and why.
+# With the number of tests in each. journal/san-conformance.md says which others fail, and why.
 SUITES = {
     "CompareAndWrite": 5, "MultipathIO": 4, "Prin*": 4, "Prout*": 16, "Read16": 5, "Write16": 5,
     "WriteSame16": 10, "Unmap": 3, "Inquiry": 7, "ReadCapacity16": 4, "TestUnitReady": 1,

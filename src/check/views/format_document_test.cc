@@ -1,5 +1,5 @@
-// Holds docs/format.md against the code: changing a byte where the document puts a field must
-// change that field and no other.
+// Holds docs/format.md and src/layout/README.md against the code: changing a byte where a document
+// puts a field must change that field and no other.
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
@@ -27,9 +27,12 @@ struct Row {
 
 std::vector<std::smatch> matches_in_section(const std::string& heading, const std::regex& pattern) {
   static const std::vector<std::string> lines = [] {
-    std::ifstream file(ATSFS_SOURCE_DIRECTORY "/docs/format.md");
     std::vector<std::string> all;
-    for (std::string line; std::getline(file, line);) all.push_back(line);
+    for (const char* document : {ATSFS_SOURCE_DIRECTORY "/docs/format.md",
+                                 ATSFS_SOURCE_DIRECTORY "/src/layout/README.md"}) {
+      std::ifstream file(document);
+      for (std::string line; std::getline(file, line);) all.push_back(line);
+    }
     return all;
   }();
   std::vector<std::smatch> matches;
