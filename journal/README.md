@@ -202,6 +202,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Whole hosts: one package, a late array, and a guide that is run](whole-hosts.md)
 - [Simplifying the first version](simplifying.md)
 - [An open file as a state machine](image-states.md)
+- [Corner cases that the manual leaves out](corner-cases.md)
+- [The format of a backup stream](stream-format.md)
 
 ## What the checks found
 

@@ -1,4 +1,4 @@
-// What `atsfs send` writes and `atsfs receive` reads. docs/backups.md has the bytes.
+// What `atsfs send` writes and `atsfs receive` reads. journal/stream-format.md has the bytes.
 //
 // A header, records in order of offset, and an end. Each checksum is seeded with the one before it,
 // so no record can be lost, repeated, moved or taken from another stream.

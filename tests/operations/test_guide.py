@@ -168,7 +168,7 @@ class Story:
 
     def pull_cables_and_log_in(self, host):
         def check():
-            warnings = self.guide.look("A bad night", host, exits=1)
+            warnings = self.guide.look("Troubleshooting", host, exits=1)
             assert re.search("path .* is down", warnings)
             self.expect_running(host)
         self.survive_without(host, 2, check)
@@ -198,7 +198,7 @@ class Story:
         for cable in (1, 2):
             self.second.set_cable(cable, False)
         with ThreadPoolExecutor() as meanwhile:
-            advice = meanwhile.submit(self.follow, "A bad night", on=self.second, exits=(2,))
+            advice = meanwhile.submit(self.follow, "Troubleshooting", on=self.second, exits=(2,))
             self.follow("A dead host")
             self.boots["db"] += 1
             self.expect_running(self.first, "db")
