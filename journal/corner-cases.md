@@ -67,7 +67,6 @@ These add to [guests.md](../docs/guests.md). The reasons are in [tickets.md](tic
 - A console log on a volume gets `append='on'` in a migration.
 - A `lost` VM may only be waiting for a resume. A VM is `paused` if an error or an operator has paused it, or it has yet to run.
 - A recovery also refuses if only some disks are as the XML's host left them. A VM gets its first disk from another volume only if its present volumes can record that.
-- A host that was only cut off resumes a VM with `atsfs:restart` if it can. Otherwise it ends that QEMU process and undefines the VM.
 
 ## The daemon and its commands
 
