@@ -91,7 +91,7 @@ These add to [backups.md](../docs/backups.md) and [moving.md](../docs/moving.md)
 - A VM's disks outside the job's directory are included. A VM with disks on two volumes and no agent is paused for the snapshots. A freeze ends even if the command is killed.
 - A file under 1 MiB is copied whole, and keeps no snapshot. Names that begin with `.atsfs-` are left out. Backups stay incremental after a rename.
 - Clones stay thin, unless their origin was deleted before their first backup.
-- `--keep` goes by the local calendar. Where two jobs bring a disk to one destination, each prunes its own backups. If a job loses the disk, they all stay until its rule's longest period has passed, or with a plain number or no rule until `forget`.
+- `--keep` goes by the local calendar. Where two jobs bring a disk to one destination, each prunes its own backups.
 - A backup that fails `verify` counts as overdue. `run --full` sends whole disks.
 - Restoring a directory also brings back what had been deleted from it, and restores the other files if one backup is damaged. Each file changes in one step. `--force` keeps the file's owner, mode and attributes. With `--as`, the XML omits disks that were left out.
 - A real file called `IMAGE@NAME` hides the snapshot, so `atsfs cp`, `clone` and `receive` make none. A deleted snapshot gives `ESTALE` even if another takes its name.
