@@ -204,6 +204,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Simplifying the first version](simplifying.md)
 - [Finer points that left the reference pages](finer-points-of-the-reference.md)
 - [An open file as a state machine](image-states.md)
+- [Corner cases that the manual leaves out](corner-cases.md)
+- [The format of a backup stream](stream-format.md)
 
 ## What the checks found
 
