@@ -28,9 +28,18 @@ class StoredVolume:
     def has_snapshots(self):
         return self.release != "c9a541fd"
 
+    @property
+    def needs_conversion(self):
+        return self.release in ("c9a541fd", "3b9bbe59")
+
+    @property
+    def has_a_tenant(self):
+        """See tests/stored_tenant.py."""
+        return self.release == "0.4"
+
 
 VOLUMES = {f"{release}{ending}": StoredVolume(release, bool(ending))
-           for release in ("c9a541fd", "3b9bbe59", "ed8c2640") for ending in ("", "-crashed")}
+           for release in ("c9a541fd", "3b9bbe59", "ed8c2640", "0.4") for ending in ("", "-crashed")}
 VOLUMES["half-upgraded-crashed"] = StoredVolume("3b9bbe59", True, "ed8c2640")
 
 

@@ -47,7 +47,7 @@ def require_whole(lab, name):
 def test_a_stored_volume_opens_whole(make_lab, name):
     lab = make_lab(hosts=0, **stored(name))
     lab.check()
-    if VOLUMES[name].release != "ed8c2640":
+    if VOLUMES[name].needs_conversion:
         assert STEP in refusal_of_a_mount(lab)
         assert "has been converted" in lab.atsfs("upgrade", lab.url).stdout
         assert {host["state"] for host in lab.json("hosts")["hosts"]} <= {"left", "recovered"}
@@ -82,7 +82,7 @@ def test_a_full_volume_that_crashed_opens_whole_and_gives_space_back(make_lab):
     lab.check()
 
 
-@pytest.mark.parametrize("release", ["3b9bbe59", "ed8c2640"])
+@pytest.mark.parametrize("release", ["3b9bbe59", "ed8c2640", "0.4"])
 def test_stored_streams_are_received_whole(here, release):
     for snapshot, content in ("first", FIRST), ("second", SECOND):
         receive(here / "copy", stream(release, snapshot))

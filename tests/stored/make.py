@@ -2,7 +2,7 @@
 
     PYTHONPATH=tools:tests:tests/filesystem /usr/bin/python3 -B tests/stored/make.py [NAME...]
 
-A volume is the directory of a simulated array. tests/stored_volumes.py says what each holds."""
+A volume is the directory of a simulated array. tests/stored_volumes.py and stored_tenant.py say what each holds."""
 
 import errno
 import itertools
@@ -14,13 +14,18 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
+import make_tenant
 from lab import Lab
 from mounted import KEEP_SIZE, PUNCH_HOLE, MiB, doomed, fallocate
 from older_programs import built_from
 from processes import wait_until
+from stored_tenant import BACKUP_DIRECTORY, BACKUP_VOLUME
 from stored_volumes import (DISCARDED, FIRST, FOLDER, FULL, FULL_SIZE, OVERWRITE, SECOND, SIZE, VOLUMES, StoredVolume,
                             filling, unsettled)
+
+COMMITS = {"0.4": "74c6d2d4"}  # the earlier releases are named by theirs
 
 
 def fill(lab: Lab, volume: StoredVolume) -> None:
@@ -41,11 +46,32 @@ def fill(lab: Lab, volume: StoredVolume) -> None:
 def send(lab: Lab, release: str) -> None:
     for name, base in ("first", []), ("second", ["-i", "first"]):
         command = [lab.hosts[0].program, "send", *base, lab.hosts[0].mount / f"vms/disk@{name}"]
-        (FOLDER / f"{release}-{name}.stream.xz").write_bytes(lzma.compress(subprocess.check_output(command)))
+        store_stream(release, name, subprocess.check_output(command))
 
 
-def crash(lab: Lab) -> None:
+def store_stream(release: str, name: str, content: bytes) -> None:
+    (FOLDER / f"{release}-{name}.stream.xz").write_bytes(lzma.compress(content))
+
+
+def add_a_tenant(lab: Lab, release: str) -> None:
+    """With its streams and its backups."""
+    plain = lab.directory / "backups"
+    with Lab(lab.directory / "site2", hosts=1, size=SIZE, bin_directory=lab.bin_directory,
+             format_options=["--max-hosts", "4", "--max-files", "64"]) as other:
+        make_tenant.fill_until_thursday(lab, [plain, other.hosts[0].mount / "backups"])
+        other.stop_hosts()
+        store(other, BACKUP_VOLUME)
+    archive(BACKUP_DIRECTORY, plain, ["."])
+    for name, content in make_tenant.streams(lab).items():
+        store_stream(release, name, content)
+    make_tenant.live_through(lab, "fri")
+    make_tenant.wait_until_collected(lab)
+
+
+def crash(lab: Lab, volume: StoredVolume) -> None:
     """Each host has an open file whose blocks only its journal maps, and one that is deleted."""
+    if volume.has_a_tenant:
+        make_tenant.fill_until_thursday(lab, [])
     with ExitStack() as stack:
         for host in lab.hosts:
             for name in "deleted", host.name:
@@ -54,33 +80,43 @@ def crash(lab: Lab) -> None:
                 os.fsync(file)
                 if name == "deleted":
                     (host.mount / name).unlink()
+        if volume.has_a_tenant:
+            make_tenant.live_through(lab, "fri")
+            wait_until(lambda: make_tenant.is_packing(lab), "the packing")
         for host in lab.hosts:
             host.kill()
     lab.san.fault("power-cut", lose="everything")
     lab.san.clear()
+    assert not volume.has_a_tenant or make_tenant.is_packing(lab), "a checkpoint came first: run this again"
+
+
+def archive(path: Path, directory: Path, parts: list[str]) -> None:
+    subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--mtime=@0",
+                    "--file", path, "--directory", directory, *parts], check=True)
 
 
 def store(lab: Lab, name: str) -> None:
     lab.san.stop()
     parts = [path.name for path in lab.san.directory.iterdir() if path.name == "lun" or path.suffix == ".json"]
-    subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--mtime=@0",
-                    "--file", FOLDER / f"{name}.tar.xz", "--directory", lab.san.directory, *sorted(parts)],
-                   check=True)
+    archive(FOLDER / f"{name}.tar.xz", lab.san.directory, sorted(parts))
 
 
 def make(name: str, volume: StoredVolume) -> None:
+    commit = COMMITS.get(volume.release, volume.release)
     with tempfile.TemporaryDirectory() as directory, Lab(
-            directory, hosts=0, size=SIZE, grace="3s", stale_window="10m", bin_directory=built_from(volume.release),
+            directory, hosts=0, size=SIZE, grace="3s", stale_window="10m", bin_directory=built_from(commit),
             format_options=["--max-hosts", "2" if volume.has_crashed else "4", "--max-files", "64"]) as lab:
-        lab.bin_directory = built_from(volume.mounted_by or volume.release)
+        lab.bin_directory = built_from(volume.mounted_by or commit)
         lab.add_host()
         lab.add_host()
         fill(lab, volume)
         if volume.has_crashed:
-            crash(lab)
+            crash(lab, volume)
         else:
             if volume.has_snapshots:
                 send(lab, volume.release)
+            if volume.has_a_tenant:
+                add_a_tenant(lab, volume.release)
             lab.stop_hosts()
         store(lab, name)
 
