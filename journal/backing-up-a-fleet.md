@@ -52,7 +52,7 @@ The timer is needed anyway, so others wait for it, for up to 100 s.
 - It chose the newest *sound* backup, and so overwrote a disk with an older one in silence, and left disks with none out of a directory.
 - It kept one rule for each disk, which a second job replaced. The union of all rules was no cure: a day's last backup was the other job's, so the first job's rule lapsed. Each job now prunes only its own. It pruned only after an arrival, so a full destination stayed full.
 - The backups of a job that had lost the disk, by a rename or a move, fell to the next job's rule alone, which could be shorter. Each backup now records its job's rule.
-  A first cure let that rule choose among all the disk's backups. An independent test showed that the next job then pruned the backup that had displaced a day's. So a former job's backups now all stay until its rule has run out, and none displaces another job's.
+  A first cure let that rule choose among all the disk's backups. An independent test showed that the next job then pruned the backup that had displaced a day's. [Two more cures followed](bugs/a-former-jobs-backups-go-by-the-clock.md).
 - It checked a backing file at its old path, and not where the restored header would lead.
 - An image that was truncated became a small file, with another identity.
 

@@ -688,3 +688,4 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A second thread read on after a damaged PDU](reading-on-after-a-damaged-pdu.md)
 - [A test waited for a flush that needed no command](a-flush-that-need-not-wait.md)
 - [A test's guest had no room for the upgrade](a-guest-too-small-for-two-programs.md)
+- [A former job's backups went by the clock, or never](a-former-jobs-backups-go-by-the-clock.md)

@@ -59,20 +59,23 @@ std::optional<size_t> KeepRule::most_kept() const {
   return sum;
 }
 
-void KeepRule::choose_among(const std::vector<const Backup*>& newest_first,
+void KeepRule::choose_among(const std::vector<const Backup*>& newest_first, std::string_view job,
                             std::set<uint64_t>& kept) const {
   for (const auto& [unit, count] : counts_) {
-    std::set<int64_t> periods;
+    std::map<int64_t, const Backup*> chosen;  // by period
     for (const Backup* backup : newest_first) {
-      if (periods.size() < count && periods.insert(period_of(*backup, unit)).second)
-        kept.insert(backup->identity);
+      const int64_t period = period_of(*backup, unit);
+      if (chosen.size() == count && !chosen.contains(period)) continue;
+      const Backup*& choice = chosen[period];
+      if (!choice || (choice->job != job && backup->job == job)) choice = backup;
     }
+    for (const auto& [period, backup] : chosen) kept.insert(backup->identity);
   }
 }
 
 // A bad one takes no good one's place. One that lacks a fellow disk stays until a whole one has
 // followed. One that is damaged stays as long as if it were not, since much of it may be saved.
-std::set<uint64_t> KeepRule::choose(const std::vector<Backup>& backups) const {
+std::set<uint64_t> KeepRule::choose(std::span<const Backup> backups, std::string_view job) const {
   std::set<uint64_t> kept;
   std::vector<const Backup*> good, whole, since;
   for (auto backup = backups.rbegin(); backup != backups.rend(); ++backup) {
@@ -81,15 +84,9 @@ std::set<uint64_t> KeepRule::choose(const std::vector<Backup>& backups) const {
     if (backup->is_whole) whole.push_back(&*backup);
     if (whole.empty()) since.push_back(&*backup);
   }
-  for (const auto& class_of_backups : {good, whole, since}) choose_among(class_of_backups, kept);
+  for (const auto& class_of_backups : {good, whole, since})
+    choose_among(class_of_backups, job, kept);
   return kept;
-}
-
-bool KeepRule::has_run_out(const Backup& last, const Backup& newest) const {
-  return !counts_.empty() && std::ranges::all_of(counts_, [&](const auto& term) {
-    const auto [unit, count] = term;
-    return unit != each_backup && period_of(newest, unit) - period_of(last, unit) >= count;
-  });
 }
 
 Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
@@ -100,10 +97,10 @@ Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
     std::vector<Backup> its = record.backups;
     std::erase_if(its,
                   [&](const Backup& one) { return one.job != job && rules.contains(one.job); });
-    kept.merge(rule.choose(its));
+    kept.merge(rule.choose(its, job));
     // Another's backup takes the place of none of its own, since it may not outlast that.
     std::erase_if(its, [&](const Backup& one) { return one.job != job; });
-    kept.merge(rule.choose(its));
+    kept.merge(rule.choose(its, job));
   }
   std::map<std::string, const Backup*> former;  // the last of each job that no longer has the disk
   for (const Backup& one : record.backups) {
@@ -111,10 +108,12 @@ Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
   }
   for (const auto& [job, last] : former) {
     ASSIGN(const KeepRule rule, KeepRule::parse(last->keep.empty() ? "all" : last->keep));
-    if (rule.has_run_out(*last, record.backups.back())) continue;
-    for (const Backup& one : record.backups) {
-      if (one.job == job) kept.insert(one.identity);
-    }
+    // One that keeps all would never run out, so it ends with that job's last backup.
+    std::span<const Backup> series = record.backups;
+    if (!rule.most_kept()) series = {series.data(), last + 1};
+    std::set<uint64_t> chosen = rule.choose(series, job);
+    auto is_its_own = [&](uint64_t identity) { return record.find(identity)->job == last->job; };
+    if (std::ranges::any_of(chosen, is_its_own)) kept.merge(chosen);
   }
   return std::erase_if(record.backups,
                        [&](const Backup& one) { return !kept.contains(one.identity); }) > 0;

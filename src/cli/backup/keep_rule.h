@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "cli/backup/record.h"
 
@@ -17,12 +18,12 @@ class KeepRule {
   // Nothing if it keeps all.
   std::optional<size_t> most_kept() const;
   // By identity. The newest that is whole and sound is always among them, and so is the newest.
-  std::set<uint64_t> choose(const std::vector<Backup>& backups) const;
-  // Whether all its periods lie between these two. A bare number has none, and never runs out.
-  bool has_run_out(const Backup& last, const Backup& newest) const;
+  // Within a period, a backup of `job` comes before a newer one of another job.
+  std::set<uint64_t> choose(std::span<const Backup> backups, std::string_view job) const;
 
  private:
-  void choose_among(const std::vector<const Backup*>& newest_first, std::set<uint64_t>& kept) const;
+  void choose_among(const std::vector<const Backup*>& newest_first, std::string_view job,
+                    std::set<uint64_t>& kept) const;
 
   std::map<char, uint32_t> counts_;  // by unit
 };
@@ -31,7 +32,7 @@ class KeepRule {
 using Rules = std::map<std::string, std::string>;
 
 // Each job's rule chooses among its own backups, and those of jobs that no longer have the disk.
-// But all of those stay until their own job's last rule has run out.
+// Such a job's last rule goes on choosing among all, for as long as it keeps one of that job's.
 // Returns whether any has gone from the record.
 Result<bool> drop_expired(DiskRecord& record, const Rules& rules);
 
