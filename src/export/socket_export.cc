@@ -112,9 +112,21 @@ Task<std::optional<Process>> SocketExport::find_guest() {
   co_return has_guest() ? std::optional(disk_.record().guest) : std::nullopt;
 }
 
+// A LinkReader borrows the guest's sockets for a moment, and a close shows only after that.
+Task<> SocketExport::wait_for_close_before(Process newcomer) {
+  auto may_have_closed = [&] {
+    const Process guest = disk_.record().guest;
+    return session_ && session_->is_connected() && (guest == newcomer || !is_alive(guest));
+  };
+  const Instant deadline = loop_.now() + longest_wait_for_a_peer;
+  while (may_have_closed() && !disk_.is_leaving() && loop_.now() < deadline)
+    co_await loop_.sleep(1ms);
+}
+
 Task<> SocketExport::accept_guests() {
   while (Descriptor socket = co_await listener_.accept()) {
     const std::optional<Process> guest = co_await peer_of(socket);
+    if (guest) co_await wait_for_close_before(*guest);
     bool returning = is_awaiting_guest() && guest == disk_.record().guest;
     if (!guest || disk_.is_leaving() || (has_guest() && !returning)) {
       spdlog::debug("{}: turned process {} away", disk_.name(), guest.value_or(Process()).id);

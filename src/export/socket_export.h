@@ -28,6 +28,7 @@ class SocketExport final : public Export {
   Status listen();
   Task<std::optional<Process>> peer_of(const Descriptor& socket);
   Task<> inherit_session(bool was_connected);
+  Task<> wait_for_close_before(Process newcomer);
   Task<> accept_guests();
   Task<> admit(Descriptor socket, Process guest);
   Task<> serve(Descriptor socket, std::unique_ptr<KeptConnection> kept, Process guest);
