@@ -18,6 +18,7 @@ A disk passes from one backup job to another when it is renamed into another dir
 ## The cure
 
 There is one notion again. **A former job's rule goes on choosing among all of the disk's backups, for as long as it keeps one of that job's own.** Within a period it prefers its own.
+What another job took while the former one still had the disk does not count against it. Our first version counted that, and the same check lost five weeks of a weekly job beside a nightly one.
 
 So history ages as if the disk had stayed, a wrong clock costs one backup as it does anywhere, and two jobs with one rule take the room of one. The cost is that the old rule also keeps some of the new job's backups until it ends.
 Two different long rules can together still want more than a volume has room for. That is D783 among the known issues.

@@ -111,9 +111,16 @@ Result<bool> drop_expired(DiskRecord& record, const Rules& rules) {
     // One that keeps all would never run out, so it ends with that job's last backup.
     std::span<const Backup> series = record.backups;
     if (!rule.most_kept()) series = {series.data(), last + 1};
-    std::set<uint64_t> chosen = rule.choose(series, job);
+    // What others took while it still had the disk takes the place of none of its own.
+    std::vector<Backup> its;
+    for (const Backup& one : series) {
+      if (one.job == job || &one > last) its.push_back(one);
+    }
+    std::set<uint64_t> chosen = rule.choose(its, job);
     auto is_its_own = [&](uint64_t identity) { return record.find(identity)->job == last->job; };
-    if (std::ranges::any_of(chosen, is_its_own)) kept.merge(chosen);
+    if (std::ranges::none_of(chosen, is_its_own)) continue;
+    kept.merge(chosen);
+    kept.merge(rule.choose(series, job));
   }
   return std::erase_if(record.backups,
                        [&](const Backup& one) { return !kept.contains(one.identity); }) > 0;

@@ -8,7 +8,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsSupersetOf;
 
-// A disk that belongs to one job at a time.
 class DisksHistory : public testing::Test {
  protected:
   void back_up(const std::string& job, const std::string& rule, int64_t first_day, int count = 1,
@@ -20,7 +19,9 @@ class DisksHistory : public testing::Test {
       backup.job = job;
       backup.keep = rule;
       backup.is_whole = true;
-      ASSERT_TRUE(drop_expired(record_, {{job, rule}}));
+      Rules rules = other_jobs_;
+      rules[job] = rule;
+      ASSERT_TRUE(drop_expired(record_, rules));
       most_kept_ = std::max(most_kept_, record_.backups.size());
     }
   }
@@ -32,12 +33,14 @@ class DisksHistory : public testing::Test {
     }
     return days;
   }
+  void set_other_jobs(Rules rules) { other_jobs_ = std::move(rules); }
   size_t most_kept() const { return most_kept_; }
 
  private:
   static constexpr int64_t day_zero = 20'820;  // 2 January 2027
 
   DiskRecord record_;
+  Rules other_jobs_;  // that have the disk too
   uint64_t identities_ = 0;
   size_t most_kept_ = 0;
 };
@@ -90,6 +93,17 @@ TEST_F(DisksHistory, KeepsWhatASecondJobHadAdopted) {
   back_up("second", "30d", 7, 13);
   back_up("third", "1", 20, 2);
   EXPECT_THAT(days_of("first"), IsSupersetOf({0, 6}));
+}
+
+TEST_F(DisksHistory, IsNotAgedByWhatAnotherJobTookBesideIt) {
+  set_other_jobs({{"weekly", "7"}, {"nightly", "10d"}});
+  for (int week = 0; week < 7; ++week) {
+    back_up("nightly", "10d", week * 7, 7);
+    back_up("weekly", "7", week * 7 + 6);
+  }
+  set_other_jobs({});
+  back_up("nightly", "10d", 49);
+  EXPECT_THAT(days_of("weekly"), ElementsAre(13, 20, 27, 34, 41, 48));
 }
 
 TEST_F(DisksHistory, StaysForGoodIfItsJobKeptAllButThatOfTheNextJobDoesNot) {
