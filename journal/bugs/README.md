@@ -689,3 +689,5 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A test waited for a flush that needed no command](a-flush-that-need-not-wait.md)
 - [A test's guest had no room for the upgrade](a-guest-too-small-for-two-programs.md)
 - [A former job's backups went by the clock, or never](a-former-jobs-backups-go-by-the-clock.md)
+- [A starved host blamed the array](a-starved-host-blames-the-array.md)
+- [Our own look kept a guest's old socket open](our-look-keeps-a-socket-open.md)

@@ -8,6 +8,7 @@ namespace atsfs {
 namespace {
 
 constexpr int64_t most_further_trips = 2;
+constexpr Duration long_wait_for_a_processor = 5ms;
 constexpr size_t first_very_slow_bucket = 9;
 static_assert(PathCounts::upper_bound(first_very_slow_bucket - 1) == 25600us);
 
@@ -40,7 +41,7 @@ auto Diagnoser::Counted::since(const Counted& earlier) const -> Counted {
 }
 
 void Diagnoser::sample(Instant now, std::vector<PathState> paths,
-                       const std::map<FileIndex, Duration>& command_times) {
+                       const std::map<FileIndex, Duration>& command_times, RunQueueCounts run_queue) {
   span_ = std::max<Duration>(now - std::exchange(sampled_, now), 1ms);
   std::map<FileId, Counted> before = std::exchange(totals_, {});
   latest_.clear();
@@ -77,7 +78,15 @@ void Diagnoser::sample(Instant now, std::vector<PathState> paths,
     all_paths_ += counts;
   }
   path_totals_ = std::move(paths);
-  const bool is_slow =
+
+  // An answer is timed when we read it, so a starved host would take any array for slow.
+  const RunQueueCounts earlier = std::exchange(run_queue_, run_queue);
+  const Duration waited = std::min(run_queue.waited - earlier.waited, span_);
+  const bool is_starved =
+      4 * waited >= span_ &&
+      waited >= (run_queue.time_slices - earlier.time_slices) * long_wait_for_a_processor;
+  starved_share_ = is_starved ? in_seconds(waited) / in_seconds(span_) : 0;
+  const bool is_slow = !is_starved &&
       2 * all_paths_.small_commands(first_very_slow_bucket) > all_paths_.small_commands();
   slow_samples_ = is_slow ? slow_samples_ + 1 : 0;
 }
@@ -135,7 +144,8 @@ Diagnosis Diagnoser::diagnose(FileId file, Instant now) const {
   if (served.requests == 0) return found;
 
   const Duration each = std::max(served.time - delayed, 0ns) / requests;
-  const Duration arrays = arrays_part(each, in_commands / requests);
+  Duration arrays = arrays_part(each, in_commands / requests);
+  arrays -= from_seconds(in_seconds(arrays) * starved_share_);
   found.array_microseconds = microseconds(arrays);
   found.own_microseconds = microseconds(each - arrays);
   return found;

@@ -7,6 +7,7 @@
 #include "device/device.h"
 #include "guest/activity.h"
 #include "layout/status_page.h"
+#include "machine/run_queue.h"
 
 namespace atsfs {
 
@@ -16,9 +17,10 @@ class Diagnoser {
 
   // The rest is of the time between the last two of these.
   void sample(Instant now, std::vector<PathState> paths,
-              const std::map<FileIndex, Duration>& command_times);
+              const std::map<FileIndex, Duration>& command_times, RunQueueCounts run_queue);
   Diagnosis diagnose(FileId file, Instant now) const;
-  // The mean of small commands, if most were very slow in the last two samples. Else 0.
+  // The mean of small commands, if most were very slow in the last two samples, and the host
+  // was not starved. Else 0.
   Duration slow_array() const { return slow_samples_ >= 2 ? all_paths_.small_mean() : 0s; }
 
  private:
@@ -41,6 +43,8 @@ class Diagnoser {
   std::vector<PathState> path_totals_, paths_;
   PathCounts all_paths_;
   uint64_t requests_ = 0;  // of all images
+  RunQueueCounts run_queue_;
+  double starved_share_ = 0;  // of the time; 0 unless the waits for a processor were long
   uint32_t slow_samples_ = 0;
 };
 

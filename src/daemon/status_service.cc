@@ -112,7 +112,8 @@ class StatusService final : public Service {
       if (is_due) {
         maker.sample(now);
         diagnoser.sample(now, paths,
-                         std::exchange(volume->snapshots().context().command_times, {}));
+                         std::exchange(volume->snapshots().context().command_times, {}),
+                         run_queue_counts());
       }
       if (volume->is_fenced()) continue;
       if (std::exchange(published_by, volume->incarnation()) != volume->incarnation())
