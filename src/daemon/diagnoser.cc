@@ -41,7 +41,8 @@ auto Diagnoser::Counted::since(const Counted& earlier) const -> Counted {
 }
 
 void Diagnoser::sample(Instant now, std::vector<PathState> paths,
-                       const std::map<FileIndex, Duration>& command_times, RunQueueCounts run_queue) {
+                       const std::map<FileIndex, Duration>& command_times,
+                       RunQueueCounts run_queue) {
   span_ = std::max<Duration>(now - std::exchange(sampled_, now), 1ms);
   std::map<FileId, Counted> before = std::exchange(totals_, {});
   latest_.clear();
@@ -86,8 +87,8 @@ void Diagnoser::sample(Instant now, std::vector<PathState> paths,
       4 * waited >= span_ &&
       waited >= (run_queue.time_slices - earlier.time_slices) * long_wait_for_a_processor;
   starved_share_ = is_starved ? in_seconds(waited) / in_seconds(span_) : 0;
-  const bool is_slow = !is_starved &&
-      2 * all_paths_.small_commands(first_very_slow_bucket) > all_paths_.small_commands();
+  const bool is_slow = !is_starved && 2 * all_paths_.small_commands(first_very_slow_bucket) >
+                                          all_paths_.small_commands();
   slow_samples_ = is_slow ? slow_samples_ + 1 : 0;
 }
 

@@ -111,8 +111,7 @@ class StatusService final : public Service {
       const std::vector<PathState> paths = daemon_.rejoiner().device().paths();
       if (is_due) {
         maker.sample(now);
-        diagnoser.sample(now, paths,
-                         std::exchange(volume->snapshots().context().command_times, {}),
+        diagnoser.sample(now, paths, std::exchange(volume->snapshots().context().command_times, {}),
                          run_queue_counts());
       }
       if (volume->is_fenced()) continue;
