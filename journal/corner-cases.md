@@ -11,7 +11,6 @@ These add to [guests.md](../docs/guests.md). The reasons are in [tickets.md](tic
 
 ### Sharing an image
 
-- On a VM's own host, only another QEMU can share its image: with `share-rw=on`, or if either has `locking=off`.
 - An image that `qemu-nbd` serves is protected from other programs too, but not from VMs, `qemu-io` or another server.
 - A VM that is migrated or restored while paused keeps its files from being deleted, and its backing files from being written. If any of its files is written, it is refused.
 - If QEMU reopens a renamed image by its old name, and that is now another file, it is refused.
@@ -63,23 +62,22 @@ These add to [guests.md](../docs/guests.md). The reasons are in [tickets.md](tic
 - It keeps tickets in the VM's metadata, and refuses stale memory before any is copied. Reverts, block jobs, hot-plugging, NVRAM and migrations from other storage need no command.
 - It refuses a revert to memory whose snapshot lacks a disk.
 - It refuses a migration within a second of the VM's start, of its getting its first disk on a volume, or of a block job beneath an overlay on other storage.
-- These also need `--unchecked`: a restore of a state that was saved within a second of a start or resume, a restore from a file that root cannot read, and a migration onto a copy in the same volume.
+- These also need `--unchecked`: a restore from a file that root cannot read, and a migration onto a copy in the same volume.
 - A console log on a volume gets `append='on'` in a migration.
-- A `lost` VM may only be waiting for a resume. A VM is `paused` if an error or an operator has paused it, or it has yet to run.
+- A VM is `paused` if an error or an operator has paused it, or it has yet to run.
 - A recovery also refuses if only some disks are as the XML's host left them. A VM gets its first disk from another volume only if its present volumes can record that.
 
 ## The daemon and its commands
 
 These add to [operations.md](../docs/operations.md). The reasons are in [keeper.md](keeper.md), [consistent-copies.md](consistent-copies.md) and [tenants-apart.md](tenants-apart.md).
 
-- `format --force` fences the old volume's stalled hosts. With timed fencing it first waits for old writes to land.
+- With timed fencing, `format --force` first waits for old writes to land.
 - A mount under a live host's name is refused. The systemd unit sets `wait-for-lun` itself.
 - `atsfs cp --force` keeps the old file's owner, its mode and, if root copies, its I/O limit. Outside a volume it cannot stop a program from opening the old file at the last moment. If it sees that, it fails and keeps the old file, perhaps as `atsfs-replaced-*`.
 - With over 1,000 files, the count of them in `status` can be half an hour old.
 - While the daemon restarts, no other host can take its leases, except with timed fencing when every heartbeat slot is in use.
 - The helpers are `atsfs-answers`, `atsfs-fd-proxy`, `atsfs-memory` and `atsfs-warden`. Each connected socket export also has an `atsfs-rings`, which maps the VM's memory. If that is killed, another follows in a second. It counts against QEMU's cgroup if the daemon is root, sees that QEMU, and may write to version 2 of `/sys/fs/cgroup`.
 - Converting a volume waits one grace period for hosts that have crashed, and takes them over.
-- Migration works on a full thin array because each host [fills its journal](filled-journals.md) in the ten minutes after it mounts.
 
 ## Backups
 
