@@ -1,7 +1,7 @@
 # Completion for atsfs. It reads the program's own help, so it cannot fall behind.
 _atsfs() {
   local current=${COMP_WORDS[COMP_CWORD]} commands command="" word words=""
-  local list='/^Subcommands:/,/^$/ s/^  \([a-z][a-z-]*\) .*/\1/p'
+  local list='/^[A-Z].*commands:$/,/^$/ s/^  \([a-z][a-z-]*\) .*/\1/p'
   commands=$("$1" --help | sed -n "$list")
   for word in "${COMP_WORDS[@]:1:COMP_CWORD-1}"; do
     if [[ -n $word ]] && grep -qxF -- "$word" <<<"$commands"; then

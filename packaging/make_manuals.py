@@ -35,7 +35,7 @@ def to_manual(name, help_text, version, related):
         if re.fullmatch(r"[A-Z][\w ]*:", line):
             heading = HEADINGS.get(line[:-1], line[:-1].upper())
             page.append(f".SH {heading}")
-        elif heading in ("ARGUMENTS", "OPTIONS", "COMMANDS") and line.startswith("  "):
+        elif heading.endswith(("ARGUMENTS", "OPTIONS", "COMMANDS")) and line.startswith("  "):
             page += entry(line)
         else:
             page += [".PP", escape(line.strip())]
@@ -48,7 +48,7 @@ def main(program, man_directory):
         return subprocess.check_output([program, *arguments], text=True)
 
     def add_pages_below(*words: str) -> list[str]:
-        listed = ask(*words, "--help").partition("Subcommands:")[2].partition("\n\n")[0]
+        listed = "".join(re.findall(r"^[A-Z].*commands:\n((?:  .*\n)+)", ask(*words, "--help"), re.MULTILINE))
         parent, names = "-".join(["atsfs", *words]), []
         for command in re.findall(r"^  ([a-z][\w-]*) ", listed, re.MULTILINE):
             name = f"{parent}-{command}"

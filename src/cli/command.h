@@ -8,7 +8,8 @@
 //   }
 //   const Command command("wipe", "One line for the list of commands", define);
 //
-// The manual pages and the shell completion are made from the same definitions.
+// It also needs a place in command_list.cc. The manual pages and the shell completion are made
+// from the same definitions.
 #pragma once
 
 #include <CLI/CLI.hpp>

@@ -51,7 +51,7 @@ std::string describe_holder(const FileView& file) {
 std::string describe_origin(const FileView& file) {
   if (!file.origin) return "";
   const auto& [id, path, snapshot] = *file.origin;
-  const std::string name = path.empty()       ? fmt::format("the deleted file {}", id.file.index)
+  const std::string name = path.empty()       ? fmt::format("deleted image #{}", id.file.index)
                            : snapshot.empty() ? "a deleted snapshot of " + path
                                               : path + "@" + snapshot;
   return file.is_flattening ? name + ", being flattened" : name;

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <map>
 
-#include "cli/command.h"
+#include "cli/command_list.h"
 #include "cli/config.h"
 #include "cli/suggestion.h"
 #include "cli/target.h"
@@ -41,11 +41,14 @@ bool explain_mistyped_option(const CLI::App& app) {
 bool explain_unknown_command(const CLI::App& app) {
   const CLI::App* const last = last_command_of(app);
   std::vector<std::string> names;
-  for (const CLI::App* command : last->get_subcommands({})) names.push_back(command->get_name());
+  for (const CLI::App* command : last->get_subcommands({})) {
+    if (!command->get_group().empty()) names.push_back(command->get_name());
+  }
   const std::vector<std::string> extra = app.remaining(true);
   if (names.empty() || extra.empty() || extra.front().starts_with('-')) return false;
   const std::string prefix = last == &app ? "atsfs" : "atsfs " + last->get_name();
-  const std::optional<std::string> meant = suggest(extra.front(), names);
+  const bool means_ls = last == &app && extra.front() == "list";
+  const std::optional<std::string> meant = means_ls ? "ls" : suggest(extra.front(), names);
   say(stderr, "{} has no command '{}'. {}\n", prefix, extra.front(),
       meant ? fmt::format("Did you mean '{}'?", *meant) : fmt::format("See `{} --help`.", prefix));
   return true;
@@ -60,11 +63,23 @@ bool fill_standard_descriptors() {
   });
 }
 
+// Last first, as the parser wants them. `help COMMAND` stands for `COMMAND --help`.
+std::vector<std::string> words_to_parse(std::vector<std::string> words) {
+  if (!words.empty() && words.front() == "help") {
+    words.erase(words.begin());
+    words.emplace_back("--help");
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
 int run(int argument_count, char** arguments) {
   CLI::App app("A clustered filesystem for VM images on one shared SCSI LUN", "atsfs");
   app.set_version_flag("--version", "atsfs " + version_and_commit());
   app.require_subcommand(0, 1);
-  app.footer("`atsfs COMMAND --help` has the options and examples of a command.");
+  app.footer(
+      "Internal commands are for libvirt's hook, for scripts that run QEMU, and for developers.\n"
+      "`atsfs help COMMAND` has the options and examples of a command.");
   app.fallthrough();
   std::string config_file;
   app.add_option("--config", config_file,
@@ -87,15 +102,10 @@ int run(int argument_count, char** arguments) {
       ->type_name("NAME");
   app.add_option("--started-in", starting_directory())->group("");  // only a keeper gives it
 
-  std::ranges::sort(all_commands(), {}, &Command::name);
-  std::map<std::string, Action> actions;
-  for (const Command* command : all_commands()) {
-    CLI::App* subcommand = app.add_subcommand(command->name, command->summary)->footer("");
-    actions[command->name] = command->define(*subcommand);
-  }
+  std::map<std::string, Action> actions = add_commands(app);
 
   try {
-    app.parse(argument_count, arguments);
+    app.parse(words_to_parse({arguments + 1, arguments + argument_count}));
   } catch (const CLI::ParseError& error) {
     if (explain_unknown_command(app) || explain_mistyped_option(app)) return exit_usage;
     return app.exit(error) == 0 ? 0 : exit_usage;

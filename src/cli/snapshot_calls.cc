@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "cli/report.h"
 #include "image/snapshot_id.h"
 #include "machine/control.h"
 #include "machine/mount_table.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration wait_for_a_rejoin = 60s, gap_between_attempts = 100ms;
 constexpr size_t aims_per_request = 256;  // which a daemon's longest request can hold
+constexpr size_t longest_path_in_the_log = 256;
 
 Result<uint64_t> inode_at(const std::filesystem::path& path) {
   struct stat status;
@@ -22,6 +24,15 @@ Result<uint64_t> inode_at(const std::filesystem::path& path) {
   if (SnapshotId::is_inode_number(status.st_ino))
     return fail(Code::invalid, "{} is a snapshot; name its image", path.string());
   return status.st_ino;
+}
+
+// Short, on one line, and valid in JSON, which a file's name need not be.
+Json path_for_the_log(const std::filesystem::path& path) {
+  std::error_code ignored;
+  std::string text = printable(absolute(path, ignored));
+  if (text.size() > longest_path_in_the_log)
+    text = "..." + text.substr(text.size() - longest_path_in_the_log);
+  return Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
 // It would do a repeated command twice, except for a create.
@@ -54,6 +65,7 @@ Status call_about(const SnapshotPath& snapshot, const char* command) {
 Result<Json> call_through_fences(const std::filesystem::path& path, Json request) {
   std::random_device random;
   request["request"] = std::uniform_int_distribution<uint64_t>(1)(random);
+  request.emplace("path_for_the_log", path_for_the_log(path));
   std::optional<std::chrono::steady_clock::time_point> deadline;
   for (;; request["is_repeated"] = true) {
     const Result<Json> answer = call_through_restarts(path, request);
@@ -130,11 +142,13 @@ Status create_snapshots(const std::vector<std::filesystem::path>& targets, const
 Status create_snapshot_of(int file, const std::filesystem::path& directory, const std::string& name,
                           SnapshotIdentity identity, WallTime taken) {
   ASSIGN(const uint64_t inode, inode_at(fmt::format("/proc/self/fd/{}", file)));
-  TRY(call_through_fences(directory, {{"command", "snapshot-create"},
-                                      {"name", name},
-                                      {"identity", identity.value},
-                                      {"taken", taken.time_since_epoch().count()},
-                                      {"inodes", {inode}}}));
+  TRY(call_through_fences(directory,
+                          {{"command", "snapshot-create"},
+                           {"name", name},
+                           {"identity", identity.value},
+                           {"taken", taken.time_since_epoch().count()},
+                           {"inodes", {inode}},
+                           {"path_for_the_log", path_for_the_log(directory / "(new)")}}));
   return ok();
 }
 

@@ -1,5 +1,6 @@
 #include "daemon/snapshot_commands.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "daemon/aims.h"
@@ -14,6 +15,17 @@ Result<std::vector<FileId>> targets_of(const Json& request) {
   std::vector<FileId> targets;
   std::ranges::transform(inodes, std::back_inserter(targets), FileId::from_inode_number);
   return targets;
+}
+
+// Like "/srv/vms/web.raw (file 7)", with the number that `atsfs info --json` gives. The command
+// supplies the path, since looking that up would cost reads while a guest is frozen.
+std::string described(const Json& request, const std::vector<FileId>& files) {
+  std::vector<uint32_t> numbers;
+  std::ranges::transform(files, std::back_inserter(numbers),
+                         [](FileId id) { return id.index.value; });
+  const std::string path = field<std::string>(request, "path_for_the_log").value_or("an image");
+  if (files.size() == 1) return fmt::format("{} (file {})", path, numbers.front());
+  return fmt::format("{} and others (files {})", path, fmt::join(numbers, ", "));
 }
 
 SnapshotCall call_of(Host* host, const Json& request) {
@@ -46,9 +58,8 @@ Task<Result<Json>> create(Host* host, Json request) {
               co_await volume->snapshots().count_past_requests(std::move(targets)));
     co_return Json{{"aim", count}};
   }
-  CO_TRY(co_await volume->snapshots().create(std::move(targets), name,
-                                             counted_call_of(host, request)));
-  spdlog::info("took snapshot '{}' of inodes {}", name, request["inodes"].dump());
+  CO_TRY(co_await volume->snapshots().create(targets, name, counted_call_of(host, request)));
+  spdlog::info("took snapshot '{}' of {}", name, described(request, targets));
   co_return Json::object();
 }
 
@@ -63,7 +74,8 @@ Task<Result<Json>> change_one(Host* host, Json request, AimedChange change, cons
             co_await aim_of(request, snapshots, FileId::from_inode_number(inode), name));
   if (wants_aim(request)) co_return Json{{"aim", aim}};
   CO_TRY(co_await (snapshots.*change)(aim, call_of(host, request)));
-  spdlog::info("{} snapshot '{}' of inode {}", verb, name, inode);
+  spdlog::info("{} snapshot '{}' of {}", verb, name,
+               described(request, {FileId::from_inode_number(inode)}));
   co_return Json::object();
 }
 
@@ -95,7 +107,8 @@ Task<Result<Json>> remove_many(Host* host, Json request) {
   CO_ASSIGN(const std::vector<Aim> aims, co_await aims_of(request, volume->snapshots()));
   if (wants_aim(request)) co_return Json{{"aim", aims}};
   CO_TRY(co_await volume->snapshots().remove_all(aims, call_of(host, request)));
-  spdlog::info("deleted {} snapshots of inodes {}", aims.size(), request["inodes"].dump());
+  spdlog::info("deleted {} snapshots of {}", aims.size(),
+               described(request, targets_of(request).value_or(std::vector<FileId>())));
   co_return Json{{"deleted", aims.size()}};
 }
 
@@ -111,7 +124,7 @@ Task<Result<Json>> resize(Host* host, Json request) {
     co_return Json{{"aim", count}};
   }
   CO_TRY(co_await volume->snapshots().resize(file, size, counted_call_of(host, request)));
-  spdlog::info("resized inode {} to {} bytes", inode, size);
+  spdlog::info("resized {} to {} bytes", described(request, {file}), size);
   co_return Json::object();
 }
 
@@ -119,7 +132,7 @@ Task<Result<Json>> flatten(Host* host, Json request) {
   CO_ASSIGN(const uint64_t inode, field<uint64_t>(request, "inode"));
   const std::shared_ptr<Volume> volume = host->volume();
   CO_TRY(co_await volume->snapshots().flatten(FileId::from_inode_number(inode)));
-  spdlog::info("began to flatten inode {}", inode);
+  spdlog::info("began to flatten {}", described(request, {FileId::from_inode_number(inode)}));
   co_return Json::object();
 }
 

@@ -63,8 +63,8 @@ Status require_no_repair(const Superblock& superblock) {
 Status require_the_format(Features used) {
   if (used.has_the_format()) return ok();
   return fail(Code::unsupported,
-              "the volume has an older format; unmount it on every host, and run 'atsfs upgrade "
-              "URL' to convert it");
+              "the volume has an older format, from before release 0.3.2; unmount it on every "
+              "host, and run 'atsfs upgrade URL' to convert it");
 }
 
 Status require_features(Features used, Features known) {

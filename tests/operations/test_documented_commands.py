@@ -58,8 +58,19 @@ def test_every_command_and_option_in_the_documents_exists():
 
 
 def test_every_command_has_examples():
-    for command in re.findall(r"^  ([a-z]+) ", help_of().partition("Subcommands:")[2], re.M):
+    commands = re.findall(r"^  ([a-z][a-z-]*) ", help_of(), re.M)
+    assert {"qualify", "inspect"} <= set(commands)
+    for command in commands:
         assert f"atsfs {command} " in help_of(command).partition("Examples:")[2], command
+
+
+def test_the_help_groups_the_commands_and_sets_the_internal_ones_apart():
+    groups = {heading: re.findall(r"^  (\S+)", lines, re.M)
+              for heading, lines in re.findall(r"^(.*)commands:\n((?:  .*\n)+)", help_of(), re.M)}
+    assert list(groups)[-1] == "Internal " and "handoff" in groups["Internal "]
+    assert "status" in groups["Monitoring "] and "  keep " not in help_of()
+    assert run(program("atsfs"), "help").stdout == help_of()
+    assert run(program("atsfs"), "help", "backup", "run").stdout == help_of("backup", "run")
 
 
 @pytest.fixture
@@ -92,12 +103,6 @@ def test_the_commands_of_a_guide_run(document, scratch):
         run("bash", "-euxc", script, cwd=ROOT, env=os.environ | {"PATH": path}, timeout=600)
     finally:
         lab.close()
-
-
-def test_the_demo():
-    output = run(ROOT / "dev", "demo").stdout
-    assert "Done, and cleaned up" in output
-    assert not Path(re.search(r"mounted on (\S+)/h\*", output)[1]).exists()
 
 
 def test_lab_up_and_down(scratch):

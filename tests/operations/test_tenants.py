@@ -212,6 +212,7 @@ def test_a_grow_that_strands_space_says_so(make_lab):
 @pytest.mark.parametrize("typed, answer", [
     (["stauts", "/srv"], "Did you mean 'status'?"), (["unprot"], "Did you mean 'unprotect'?"),
     (["host", "drian", "/srv", "a"], "Did you mean 'drain'?"), (["xylophone"], "See `atsfs --help`"),
+    (["list", "/srv"], "Did you mean 'ls'?"), (["kee"], "See `atsfs --help`"),
     (["ls", "/srv", "--jsno"], "Did you mean '--json'?"), (["ls", "--holdre=a", "/srv"], "Did you mean '--holder'?"),
 ])
 def test_a_mistyped_command_gets_a_suggestion(typed, answer):

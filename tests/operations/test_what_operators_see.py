@@ -18,6 +18,19 @@ from test_monitoring import without_volume
 METRICS = ["--metrics", "127.0.0.1:0"]
 
 
+@pytest.mark.parametrize("name, logged", [(b"web.raw", "web.raw"), (b"a\n\xff.raw", "a?\ufffd.raw")], ids=["plain", "odd"])
+def test_the_log_names_the_image_of_a_snapshot(cast, name, logged):
+    lab = cast.lab(hosts=1)
+    host = lab.hosts[0]
+    image = host.mount / os.fsdecode(name)
+    image.write_bytes(b"data")
+    number = lab.json("info", image)["number"]
+    for verb in ("create", "delete"):
+        subprocess.run([program("atsfs"), "snapshot", verb, f"{image}@tue"], check=True, stdout=subprocess.DEVNULL)
+    for verb in ("took", "deleted"):
+        assert f"{verb} snapshot 'tue' of {host.mount}/{logged} (file {number})" in host.log_text()
+
+
 @pytest.mark.parametrize("cause", ["quota", "medium error"])
 def test_status_warns_until_a_guest_that_an_error_has_paused_goes_on(cast, cause):
     lab = cast.lab(mount_options=METRICS, **QUICK_BEATS)

@@ -208,7 +208,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("burn-in", "Prove the five promises on your array, from several hosts",
+const Command command("burn-in", "Test your array under load and failures, from several hosts",
                       define);
 
 }  // namespace

@@ -122,7 +122,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("can-migrate", "Check that no takeover has cost a guest its image", define);
+const Command command("can-migrate", "Check that a VM needs no `atsfs resume` before it migrates",
+                      define);
 
 }  // namespace
 }  // namespace atsfs::cli

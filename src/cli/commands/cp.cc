@@ -180,7 +180,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("cp", "Import, export or copy an image, sparsely and all or nothing", define);
+const Command command("cp", "Copy an image into, out of or within a volume, and keep it thin",
+                      define);
 
 }  // namespace
 }  // namespace atsfs::cli

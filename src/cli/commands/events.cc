@@ -59,7 +59,7 @@ Action define(CLI::App& app) {
       [options] { return report_on(options->target, std::bind_front(list_events, options->json)); };
 }
 
-const Command command("events", "Show who took over whom, when and why", define);
+const Command command("events", "Show which hosts were fenced, when and why", define);
 
 }  // namespace
 }  // namespace atsfs::cli

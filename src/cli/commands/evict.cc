@@ -32,7 +32,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("evict", "Take a host over now, without waiting for a deadline", define);
+const Command command("evict", "Fence a host now, so that others can use its images", define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -136,7 +136,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("export", "Give an image a fast path of its own: a file, or vhost-user-blk",
+const Command command("export",
+                      "Give a VM a fast path to its image: a file, or a vhost-user-blk socket",
                       define);
 
 }  // namespace

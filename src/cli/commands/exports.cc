@@ -52,7 +52,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("exports", "List this host's exports and their guests", define);
+const Command command("exports", "List this host's exports and their VMs", define);
 
 }  // namespace
 }  // namespace atsfs::cli

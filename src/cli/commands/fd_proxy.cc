@@ -17,10 +17,7 @@ Result<int> run() {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  app.group("");  // only the daemon runs it, so it is in no list
-  return run;
-}
+Action define(CLI::App&) { return run; }
 
 const Command command("fd-proxy", "Handle the descriptors that exports' clients send", define);
 

@@ -60,7 +60,7 @@ Action define(CLI::App& app) {
   return [target] { return run(*target); };
 }
 
-const Command command("grow", "Take in an enlarged LUN, while all hosts run", define);
+const Command command("grow", "Grow a volume to fill its enlarged LUN, while VMs run", define);
 
 }  // namespace
 }  // namespace atsfs::cli

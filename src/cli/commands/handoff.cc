@@ -97,7 +97,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("handoff", "Pass an image to another host, or to a guest that arrives here",
+const Command command("handoff", "Pass an image to another host, or to a VM that arrives here",
                       define);
 
 }  // namespace

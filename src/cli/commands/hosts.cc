@@ -71,7 +71,8 @@ OrderedJson hosts_json(const std::vector<check::HostView>& hosts) {
 }
 
 void print_hosts(const std::vector<check::HostView>& hosts) {
-  Table table{{"HOST", "STATE", "HEARTBEAT", "HOLDS", "TO FREE", "SLOT", "VERSION", "JOINED"}};
+  Table table{
+      {"HOST", "STATE", "HEARTBEAT", "RESERVED", "BEING FREED", "SLOT", "VERSION", "JOINED"}};
   for (const check::HostView& host : hosts) {
     table.push_back(
         {host.slot.name,

@@ -46,7 +46,7 @@ Action define(CLI::App& app) {
   return [options] { return report_on(options->target, std::bind_front(show, *options)); };
 }
 
-const Command command("inspect", "Decode any record on the disk", define);
+const Command command("inspect", "For developers: decode a record on the LUN", define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -19,7 +19,6 @@ Result<int> run(const KeeperOptions& options) {
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<KeeperOptions>();
-  app.group("");  // only the daemon runs it, so it is in no list
   app.add_option("MOUNTPOINT", options->mountpoint)->required();
   app.add_option("RESTART", options->restart_command);
   add_duration_option(app, "--patience", options->patience, "");

@@ -78,8 +78,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("limit", "Limit an image's requests and bytes a second, or show that",
-                      define);
+const Command command("limit", "Set or show a limit on IOPS and bandwidth", define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -79,7 +79,7 @@ void show_all(const Options& options, std::vector<FileView>& files,
     if (!file.is_kept_for_clones || !options.holder.empty()) continue;
     kept.push_back(
         {{"number", file.id.index.value}, {"allocated_bytes", file.live_blocks * block_bytes}});
-    file.path = fmt::format("(the deleted file {}, kept for its clones)", file.id.index);
+    file.path = fmt::format("(deleted image #{}, kept for its clones)", file.id.index);
     table.push_back(to_row(file));
   }
   if (options.json) {
@@ -132,7 +132,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("ls", "List every file with its size, its space and its holder", define);
+const Command command("ls", "List files with their size, their space and the host that uses them",
+                      define);
 
 }  // namespace
 }  // namespace atsfs::cli

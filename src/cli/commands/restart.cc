@@ -85,8 +85,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command command("restart", "Replace a daemon under its guests, if this atsfs can take over",
-                      define);
+const Command command("restart", "Replace this host's daemon while its VMs keep running", define);
 
 }  // namespace
 }  // namespace atsfs::cli

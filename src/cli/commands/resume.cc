@@ -113,7 +113,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("resume", "After a takeover, give guests back the images that nobody took",
+const Command command("resume", "After this host was fenced, let its VMs use their disks again",
                       define);
 
 }  // namespace

@@ -17,10 +17,7 @@ Result<int> run() {
   return 0;
 }
 
-Action define(CLI::App& app) {
-  app.group("");  // only the daemon runs it, so it is in no list
-  return run;
-}
+Action define(CLI::App&) { return run; }
 
 const Command command("ring-proxy", "Touch the memory of one guest on a socket", define);
 

@@ -219,21 +219,21 @@ void print(const VolumeStatus& status, const check::Reader& reader, const Target
   const Superblock& superblock = reader.superblock();
   const uint64_t total = reader.geometry().data_blocks(), used = status.hosts.used_blocks;
   print_health(status.warnings);
-  say("volume:  {}{}{:016x}, fenced by {}, grace {}, stale after {}\n", printable(superblock.label),
-      superblock.label.empty() ? "" : ", ", reader.geometry().volume_id,
-      superblock.timed_fencing ? "timer" : "reservations", format_duration(superblock.grace()),
-      format_duration(superblock.stale_window));
+  say("volume:  {}{}{:016x}, fenced by {}, grace {}, stale window {}\n",
+      printable(superblock.label), superblock.label.empty() ? "" : ", ",
+      reader.geometry().volume_id, superblock.timed_fencing ? "timer" : "reservations",
+      format_duration(superblock.grace()), format_duration(superblock.stale_window));
   if (takeovers_reset_the_lun(reader)) {
     say("         each takeover also resets the LUN, which delays every host briefly;\n"
         "         'atsfs qualify --record-in' may show that this array does not need that\n");
   }
   const Features off = Features::of_this_program() - superblock.features;
-  say("format:  {}, with features: {}{}\n", superblock.format, to_string(superblock.features),
-      off ? fmt::format("; 'atsfs upgrade' would add {}", to_string(off)) : "");
+  say("format:  {}, {}\n", superblock.format,
+      off ? fmt::format("to which 'atsfs upgrade' would add {}", to_string(off)) : "up to date");
   if (status.hosts.is_use_known) {
     say("space:   {} of {} used ({}%), {} provisioned\n", format_blocks(used), format_blocks(total),
         100 * used / total, format_size(status.count.provisioned_bytes));
-    say("         {} free, of which hosts hold {}; {} waiting to be freed\n",
+    say("         {} free, of which hosts have reserved {}; {} being freed\n",
         format_blocks(total - used), format_blocks(status.hosts.held_blocks),
         format_blocks(status.blocks_being_freed));
   } else {

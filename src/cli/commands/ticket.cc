@@ -122,7 +122,8 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("ticket", "Print what a saved guest must show to get its image back", define);
+const Command command("ticket", "Print the token that ties a VM's saved memory to its disk",
+                      define);
 
 }  // namespace
 }  // namespace atsfs::cli

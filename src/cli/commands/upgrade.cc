@@ -41,10 +41,11 @@ Status require_that_keys_tell_sessions_apart(const std::string& url) {
   ASSIGN(const bool is_for_the_name,
          loop.run(needs_a_name_for_each_port(loop, options, {loop.random(), true})));
   if (!is_for_the_name) return ok();
-  return fail(Code::not_ready,
-              "this array keeps one key for a name at all portals, which could let in writes that "
-              "a killed command of the older atsfs has left. Once the array lists no session of "
-              "atsfs, run this again with --no-old-writes");
+  return fail(
+      Code::not_ready,
+      "this array keeps one key for a name at all portals, which could let in writes that "
+      "a killed command of release 0.3.1 or older has left. Once the array lists no session of "
+      "atsfs, run this again with --no-old-writes");
 }
 
 Task<Result<int>> begin_to_convert(bool has_no_old_writes, HostSession& session) {
@@ -150,7 +151,8 @@ Action define(CLI::App& app) {
                 "atsfs upgrade iscsi://san/iqn.2027-01.com.example:vms/0"});
   app.footer(
       "Run it once every host has the new atsfs. It refuses until then, and cannot be undone.\n"
-      "A volume of an older format is converted: unmount it everywhere, and give its URL.\n"
+      "`atsfs status` shows beforehand what it would switch on.\n"
+      "To convert a volume of release 0.3.0 or 0.3.1, unmount it everywhere, and give its URL.\n"
       "With --grace or --stale-window it changes only that, at any time, and switches nothing on.\n"
       "To change the grace from or to less than 8s, or at all under timed fencing, unmount the\n"
       "volume everywhere and give its URL.\n"

@@ -55,7 +55,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("vm", "List libvirt's domains, or restart those of a dead host", define);
+const Command command("vm", "List libvirt's VMs, or start those of a dead host here", define);
 
 }  // namespace
 }  // namespace atsfs::cli

@@ -19,7 +19,6 @@ Result<int> run(const std::string& mountpoint) {
 
 Action define(CLI::App& app) {
   auto mountpoint = std::make_shared<std::string>();
-  app.group("");  // only a keeper runs it, so it is in no list
   app.add_option("MOUNTPOINT", *mountpoint)->required();
   return [mountpoint] { return run(*mountpoint); };
 }

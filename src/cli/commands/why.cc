@@ -235,9 +235,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Command command("why",
-                      "Divide an image's latency among its limit, its share, atsfs and the array",
-                      define);
+const Command command("why", "Explain why a VM's disk is slow", define);
 
 }  // namespace
 }  // namespace atsfs::cli
