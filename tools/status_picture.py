@@ -3,7 +3,6 @@
 After `./dev demo`, run: PYTHONPATH=tests/guests /usr/bin/python3 tools/status_picture.py
 """
 
-import contextlib
 import html
 import tempfile
 
@@ -15,23 +14,20 @@ IMAGES = {"web.raw": "100G", "db.raw": "4T", "mail.raw": "500G"}
 LETTER_WIDTH, LINE_HEIGHT, MARGIN = 7.9, 18, 16
 
 
-def transcript() -> list[str]:
-    with contextlib.ExitStack() as stack:
-        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="atsfs-", dir=scratch_parent()))
-        lab = stack.enter_context(Lab(directory, hosts=0, size="200T", format_options=["--label", "vms"]))
-        fleet = stack.enter_context(Fleet(lab, directory))
-        for number, (image, size) in enumerate(IMAGES.items(), 1):
-            host = lab.add_host(f"host{number}")
-            fleet.create_image(MOUNT, image, size)
-            fleet.boot(host, MOUNT, image).start_load()
+def transcript(lab: Lab, fleet: Fleet) -> list[str]:
+    for number, (image, size) in enumerate(IMAGES.items(), 1):
+        host = lab.add_host(f"host{number}")
+        fleet.create_image(MOUNT, image, size)
+        fleet.boot(host, MOUNT, image).start_load()
+    mount = str(lab.hosts[0].mount)
 
-        def output(command: str, *options: str) -> str:
-            prompt = " ".join(["$ atsfs", command, "/srv/vms", *options])
-            return f"{prompt}\n{lab.atsfs(command, lab.hosts[0].mount, *options).stdout}"
+    def output(command: str, *options: str) -> str:
+        prompt = " ".join(["$ atsfs", command, mount, *options])
+        return f"{prompt}\n{lab.atsfs(command, mount, *options).stdout}".replace(mount, "/srv/vms")
 
-        top = ["top", "--all", "--count", "1"]
-        wait_until(lambda: all(image in output(*top) for image in IMAGES), "every host to report its image")
-        return f"{output('status')}\n{output(*top)}".rstrip().splitlines()
+    top = ["top", "--all", "--count", "1"]
+    wait_until(lambda: all(image in output(*top) for image in IMAGES), "every host to report its image")
+    return f"{output('status')}\n{output(*top)}".rstrip().splitlines()
 
 
 def to_svg(lines: list[str]) -> str:
@@ -47,5 +43,14 @@ def to_svg(lines: list[str]) -> str:
     return "\n".join([*parts, "</svg>\n"])
 
 
+def main() -> None:
+    with (
+        tempfile.TemporaryDirectory(prefix="atsfs-", dir=scratch_parent()) as directory,
+        Lab(directory, hosts=0, size="200T", format_options=["--label", "vms"]) as lab,
+        Fleet(lab, directory) as fleet,
+    ):
+        (ROOT / "docs/status.svg").write_text(to_svg(transcript(lab, fleet)), encoding="utf-8")
+
+
 if __name__ == "__main__":
-    (ROOT / "docs/status.svg").write_text(to_svg(transcript()), encoding="utf-8")
+    main()
