@@ -247,6 +247,7 @@ The reviewers and testers that the journal mentions were models.
 - [A reading of the shorter manual](reviews/the-shorter-manual.md)
 - [New seeds of every kind, with clones and mending](reviews/seeds-with-clones-and-mending.md)
 - [New seeds of f763fdf3](reviews/seeds-of-f763fdf3.md)
+- [New seeds and upgrades of 0.4](reviews/seeds-of-0.4.md)
 
 ## Reviews
 

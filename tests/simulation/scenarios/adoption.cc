@@ -285,6 +285,27 @@ SCENARIO(an_orphan_is_freed_if_its_rescuer_dies) {
   stage.end();
 }
 
+// The second life dies with two slots. The peer takes the one that it had kept, and the third life
+// takes its rescue slot, with the orphan's lease. So the third has no next life to pass that to.
+SCENARIO(an_orphan_is_freed_if_a_peer_takes_the_slot_that_its_rescuer_needs) {
+  HostWithFiles stage(seed, 2, 2);
+  Life& first = stage.life(home);
+  stage.kill();
+  Life& second = stage.cluster.start(home);
+  stage.wait_until([&] { return first.fate.recovered.has_come(); }, "the slot is kept");
+  stage.faults.crash(second);
+
+  stage.begin(stage.client(peer).evict(second));
+  stage.cluster.run_for(100ms);
+  stage.faults.pause(stage.life(peer), stage.window() / 4);
+  Life& last = stage.cluster.start(home);
+  stage.wait_until([&] { return second.fate.recovered.has_come(); }, "the rescue slot is taken");
+  stage.faults.pause(last, stage.window() / 2);  // while the peer sweeps
+  stage.wait_until([&] { return last.is_serving(); }, "the third life has mounted");
+  require(!last.volume().adopted(stage.orphan).writer, "progress", "the peer came too late");
+  stage.end();
+}
+
 SCENARIO(a_file_is_read_while_its_lease_is_in_a_rescue_slot) {
   HostWithFiles stage(seed, 2, 2);
   Life& first = stage.life(home);
