@@ -9,6 +9,7 @@ import tempfile
 from lab import Lab, scratch_parent
 from machines import MOUNT, Fleet
 from processes import ROOT, wait_until
+from san import San
 
 IMAGES = {"web.raw": "100G", "db.raw": "4T", "mail.raw": "500G"}
 LETTER_WIDTH, LINE_HEIGHT, MARGIN = 7.9, 18, 16
@@ -47,8 +48,10 @@ def main() -> None:
     with (
         tempfile.TemporaryDirectory(prefix="atsfs-", dir=scratch_parent()) as directory,
         Lab(directory, hosts=0, size="200T", format_options=["--label", "vms"]) as lab,
+        San(lab.directory / "spare", size="1G") as spare,
         Fleet(lab, directory) as fleet,
     ):
+        lab.atsfs("qualify", spare.url, "--record-in", lab.url)
         (ROOT / "docs/status.svg").write_text(to_svg(transcript(lab, fleet)), encoding="utf-8")
 
 

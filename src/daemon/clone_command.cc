@@ -60,8 +60,8 @@ Task<Result<Json>> clone(Host* host, Json request) {
   }
   CO_TRY(co_await host->cap_watch().check_room_in(order.directory, blocks_of_a_new_clone));
   CO_ASSIGN(const FileId made, co_await volume->snapshots().clone(order));
-  spdlog::info("cloned snapshot '{}' of inode {} to inode {}", order.snapshot,
-               order.image.inode_number(), made.inode_number());
+  spdlog::info("cloned snapshot '{}' of file {} to {:?} (file {})", order.snapshot,
+               order.image.index, order.name, made.index);
   co_return Json::object();
 }
 

@@ -17,7 +17,7 @@ from recipes import HOSTS_FILE, follow, make_crashed_linux_disk, recipe
 
 RESCUE = """(until [ -e /dev/vdb1 ]; do sleep 0.1; done
 mount /dev/vdb1 /mnt && cat /mnt/etc/hosts && umount /mnt; echo unmounted) &"""
-SSH = '#!/bin/sh\nshift\nexec sh -c "$*"\n'
+SSH = '#!/bin/sh\nuntil [ "$1" = site1 ] || [ "$1" = site2 ]; do shift; done\nshift\nexec sh -c "$*"\n'
 
 
 @pytest.fixture
