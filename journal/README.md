@@ -129,6 +129,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Saved memory, and media that are rewritten](saved-memory-and-media.md)
 - [Managers that look at every file](pools-and-listings.md)
 - [Small reads in a row, and copies](reading-ahead.md)
+- [What a newcomer meets first: release numbers, the help, the demo and the short pages](first-impressions.md)
 
 ## Speed
 

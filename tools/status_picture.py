@@ -48,10 +48,10 @@ def main() -> None:
     with (
         tempfile.TemporaryDirectory(prefix="atsfs-", dir=scratch_parent()) as directory,
         Lab(directory, hosts=0, size="200T", format_options=["--label", "vms"]) as lab,
-        San(lab.directory / "spare", size="1G") as spare,
+        San(lab.directory / "spare", size="1G", latency="10ms-30ms") as spare,
         Fleet(lab, directory) as fleet,
     ):
-        lab.atsfs("qualify", spare.url, "--record-in", lab.url)
+        lab.atsfs("qualify", spare.url, "--registrations", 4, "--record-in", lab.url)
         (ROOT / "docs/status.svg").write_text(to_svg(transcript(lab, fleet)), encoding="utf-8")
 
 
