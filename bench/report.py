@@ -41,6 +41,7 @@ PLOTS = {  # by scenario: each panel's figure and title
     "fleet-trim": {"calm_p99_ms": "p99 before, ms", "p99_ms": "p99 meanwhile", "freed_mib_per_s": "MiB freed/s"},
     "many-deaths": {"writable_s": "all writable, s", "longest_s": "longest request, s", "resets": "resets"},
     "bad-week": {"many-deaths_writable_s": "writable after 32 deaths, s", "power-cut_writable_s": "after a power cut"},
+    "harder-target": {"calm_p99_ms": "calm p99, ms", "night_p99_ms": "with floods and a night", "writable_s": "all writable, s"},
     "neighbours": {
         "alone_p99_ms": "p99 alone, ms",
         "flood_p99_ms": "beside small writes",

@@ -25,6 +25,7 @@ import scenarios_clones
 import scenarios_fleet
 import scenarios_freeing
 import scenarios_growth
+import scenarios_harder_target
 import scenarios_host
 import scenarios_image
 import scenarios_kernel
@@ -78,6 +79,7 @@ SCENARIOS = {
     "few-keys": (scenarios_bad_days.few_keys, ["fuse"], ["200us"]),
     **{name: (scenarios_bad_days.by_itself(day), ["fuse"], ["200us"]) for name, day in scenarios_bad_days.DAYS.items()},
     "bad-week": (scenarios_bad_days.bad_week, ["fuse"], ["200us"]),
+    "harder-target": (scenarios_harder_target.harder_target, ["fuse"], ["1ms", "5ms"]),
     "neighbours": (scenarios_neighbours.neighbours, FRONT_ENDS, LATENCIES),
     "footprint": (scenarios_neighbours.footprint, FRONT_ENDS, LATENCIES),
     "slow-fsync": (scenarios_tails.slow_fsync, FRONT_ENDS, LATENCIES),

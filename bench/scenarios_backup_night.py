@@ -5,6 +5,7 @@ import os
 import random
 import subprocess
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -44,7 +45,12 @@ def back_up(subject: Atsfs, destination: Path, files: int) -> float:
     return time.monotonic() - began
 
 
-def check(subject: Atsfs, destination: Path, disks: list[Path]) -> None:
+def compare_whole(disk: Path, copy: Path) -> None:
+    subprocess.run(["qemu-img", "compare", "-q", "-f", "raw", "-F", "raw", copy, disk], check=True)
+
+
+def check(subject: Atsfs, destination: Path, disks: list[Path],
+          compare: Callable[[Path, Path], None] = compare_whole) -> None:
     def verify(disk: Path) -> None:
         if json.loads(subject.lab.atsfs("backup", "verify", disk, "--to", destination, "--json").stdout)["equal"] != 1:
             raise WrongAnswer(f"the backup of {disk} cannot be compared")
@@ -53,7 +59,7 @@ def check(subject: Atsfs, destination: Path, disks: list[Path]) -> None:
         list(pool.map(verify, random.sample(disks, min(len(disks), CHECKED_DISKS))))
     copy = subject.directory / "copy"
     subject.lab.atsfs("backup", "restore", disks[0], "--from", destination, "--as", copy)
-    subprocess.run(["qemu-img", "compare", "-q", "-f", "raw", "-F", "raw", copy, disks[0]], check=True)
+    compare(disks[0], copy)
     copy.unlink()
 
 

@@ -19,7 +19,7 @@ from processes import wait_until
 from subjects import MIB, Atsfs, image_name, in_parallel
 
 BUSY_IMAGES = 4  # of each host
-REQUESTS_PER_HOST = 45_000 / 120
+FLEET_STREAM: dict[str, object] = {"rate": 45_000 / 120, "reads": 25, "overwrites": 74, "first_writes": 1, "flushed": 0.1}
 PAGE_BYTES = 4096
 
 Figures = dict[str, Any]
@@ -36,8 +36,7 @@ class Site:
     def measure(self, subject: Atsfs, seconds: float, meanwhile: Callable[[], None],
                 doomed: Sequence[int] = ()) -> Measured:
         """Under the guests of every host that is alive."""
-        stream = {"images": list(range(BUSY_IMAGES)), "rate": REQUESTS_PER_HOST,
-                  "reads": 25, "overwrites": 74, "first_writes": 1, "flushed": 0.1}
+        stream = FLEET_STREAM | {"images": list(range(BUSY_IMAGES))}
         streams = {host: {"fleet": stream} for host in range(self.hosts) if subject.host(host).is_running()}
         measured: Measured = self.contest.measure(subject, streams, seconds, meanwhile, doomed)
         return measured
@@ -161,12 +160,11 @@ def status_and_check(site: Site, subject: Atsfs) -> Figures:
     return {**figures, "check_s": time.monotonic() - began}
 
 
-def lose_hosts(site: Site, subject: Atsfs, dead: range, convoy: Convoy, figures: Figures) -> None:
+def lose_hosts(site: Site, subject: Atsfs, dead: range, images: Iterable[str], convoy: Convoy, figures: Figures) -> None:
     """Their guests are started on the survivors, those of one dead host after another."""
     time.sleep(1)
     began = time.monotonic()
     switch_off(subject, dead)
-    images = map(image_name, range(len(dead) * site.images))
     convoy.run(Guests.start, images, cycle(range(len(dead), site.hosts)))
     figures["writable_s"] = time.monotonic() - began
 
@@ -177,7 +175,8 @@ def many_deaths(site: Site, subject: Atsfs) -> Figures:
     before, ledgers = sent_to(subject), Ledgers(subject, dead)
     figures: Figures = {}
     with Convoy(subject, site.hosts - len(dead)) as convoy:
-        failure = partial(lose_hosts, site, subject, dead, convoy, figures)
+        images = map(image_name, range(len(dead) * site.images))
+        failure = partial(lose_hosts, site, subject, dead, images, convoy, figures)
         measured = site.measure(subject, 2 * site.grace_seconds + 1, failure, dead)
     ledgers.read_back(reader=site.hosts - 1)
     return {**figures, **cost_since(subject, before), "longest_s": longest_seconds(measured)}

@@ -41,7 +41,9 @@ class Disk:
         return struct.pack("<QQ", page, self.days[page]) * (PAGE // 16)
 
     def write_a_page_in_each(self, blocks: list[int], day: int, dice: random.Random) -> None:
-        pages = [block * PAGES_PER_MIB + dice.randrange(PAGES_PER_MIB) for block in blocks]
+        self.write([block * PAGES_PER_MIB + dice.randrange(PAGES_PER_MIB) for block in blocks], day)
+
+    def write(self, pages: list[int], day: int) -> None:
         self.days.update(dict.fromkeys(pages, day))
 
         def write(descriptor: int, page: int) -> None:

@@ -54,6 +54,8 @@ class Setting:
     array_options: dict = field(default_factory=dict)
     sessions: int | None = None  # atsfs only: of each host, if not as many as by default
     has_reserve: bool = True  # atsfs only
+    reserve_seconds: float = 600  # atsfs only: the longest wait for it to fill
+    size: str | None = None  # atsfs only: of the LUN, if not the usual
 
     @property
     def image_bytes(self):
@@ -264,7 +266,7 @@ class Atsfs(Subject):
             Lab(
                 self.directory,
                 setting.daemons or setting.hosts,
-                options.size,
+                setting.size or options.size,
                 latency=setting.latency,
                 cache=setting.cache,
                 format_options=options.format_option,
@@ -315,7 +317,7 @@ class Atsfs(Subject):
         return self.host(host).counters()
 
     def rest(self):
-        wait_for_reserve([host for host in self.lab.hosts if host.is_running()])
+        wait_for_reserve([host for host in self.lab.hosts if host.is_running()], self.setting.reserve_seconds)
 
     def path(self, image, host):
         return self.host(host).mount / image

@@ -211,6 +211,16 @@ TARGETS = [
     cost("silent-path", "With one path of four silent at times, p99 ms", "p99_ms", "calm_p99_ms", 2),
     *BAD_DAYS,
     *(replace(row, scenario="bad-week", figure=f"{row.scenario}_{row.figure}") for row in BAD_DAYS),
+    *(
+        cost("harder-target", f"All together, {phase}: quiet guests' p99 ms", f"{name}_p99_ms", "calm_p99_ms", 4)
+        for name, phase in {"floods": "floods", "night": "and a night", "deaths": "and 32 deaths"}.items()
+    ),
+    cost("harder-target", "Until every disk is writable, s", "writable_s", bound=30),
+    cost("harder-target", "Survivors that are fenced", "deaths_fences", bound=0),
+    cost("harder-target", "The first backup of all disks, s", "backups_s"),
+    cost("harder-target", "Backups that fail", "failed_backups", bound=0),
+    cost("harder-target", "`ls -l`, ms for each file", "ls_ms_per_file"),
+    cost("harder-target", "`check`, s", "check_s", bound=60),
     cost("checkpoints", "With checkpoints and wraps, p99.9 ms", "p999_ms", "thick", 2),
     rate("checkpoints", "Wraps of the journal meanwhile", "wraps", bound=1),
     cost("fleet-trim", "Every host trims: guests' p99 ms", "p99_ms", "calm_p99_ms", 2),

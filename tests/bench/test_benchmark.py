@@ -33,6 +33,7 @@ def run_benchmark(*arguments):
         "neighbours,footprint,slow-fsync,heartbeat,silent-path --subjects atsfs",
         "few-keys,many-deaths,power-cut,controller,restart-all",
         "bad-week",
+        "harder-target --latencies 1ms",
         "floods,all-chores,weights,lone-guest,boot-storm,mount-storm --latencies 1ms",
         "fleet,failures,handoff,restart,mount",
         "storm,storm-failing,one-image --front-ends file",
