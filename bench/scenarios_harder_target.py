@@ -1,7 +1,7 @@
 """Everything at once: a fleet of clones with a week of snapshots has floods, a night's chores, and deaths.
 
-Two things are scaled, so that a round fits in 15 minutes and 128 GiB. A disk touches 16 MiB a day
-and not 1,000, or 128 if it has 4 TiB. Those large disks send their changes, and are in no backup job.
+Two things are scaled, so that a round fits in 15 minutes and 128 GiB. A disk touches 8 MiB a day
+and not 1,000, or 64 if it has 4 TiB. Those large disks send their changes, and are in no backup job.
 journal/the-harder-target.md has the rest."""
 
 import json
@@ -19,6 +19,7 @@ from typing import Any
 from churn import GUESTS_BLOCKS, Churn, Clone, read_week, template_page, write_day
 from contest import Contest, Measured, WrongAnswer
 from guests import Convoy
+from processes import wait_until
 from scenarios_backup_night import check as check_backups
 from scenarios_bad_days import FLEET_STREAM, Figures, Ledgers, Site, cost_since, lose_hosts, sent_to
 from scenarios_sharing import FLOODING_DISKS, FLOODS, ONSET_SECONDS, Streams, flood_of
@@ -27,9 +28,8 @@ from subjects import LARGEST_IMAGE, MIB, TEMPLATE, Atsfs, in_parallel
 
 COMMAND_RATE, LINK_MIB = 100_000, 3072
 DAYS, DISKS_OF_A_SNAPSHOT_COMMAND = 7, 32
-LISTED_FILES = 300
 RESTING_COMMANDS_PER_HOST = 40  # a second; heartbeats take 6
-LONGEST_REST_SECONDS, LONGEST_NIGHT_SECONDS = 60, 240
+LONGEST_REST_SECONDS, LONGEST_NIGHT_SECONDS, LONGEST_LISTING_SECONDS = 60, 240, 180
 
 
 class Estate(ExitStack):
@@ -51,8 +51,8 @@ class Estate(ExitStack):
         number = host * self.site.images + index
         if index == FLOODING_DISKS and host % 6 != 5:
             blocks = self.subject.path(LARGEST_IMAGE, host).stat().st_size // MIB
-            return Churn(f"large/vm-{number}.raw", number, self.contest.scaled(128, 4), blocks, has_blank_template=True)
-        return Churn(f"vms/vm-{number}.raw", number, self.contest.scaled(16, 2), self.template_blocks)
+            return Churn(f"large/vm-{number}.raw", number, self.contest.scaled(64, 4), blocks, has_blank_template=True)
+        return Churn(f"vms/vm-{number}.raw", number, self.contest.scaled(8, 2), self.template_blocks)
 
     def on_every_host(self, work: Callable[[int], object]) -> None:
         in_parallel(work, self.everyone, len(self.everyone))
@@ -170,8 +170,7 @@ class Night(ExitStack):
         self.began = time.monotonic()
         self.start_backup(self.leader, "run", self.subject.path("vms", self.leader), "--to", self.destination)
         self.chores = {host: self.pool.submit(self.do_chores, host) for host in self.estate.everyone}
-        while not self.destination.joinpath("records").exists() and self.backups[self.leader].poll() is None:
-            time.sleep(0.05)  # until there is a round to join
+        wait_until(lambda: list(self.subject.path(".backups/jobs", self.leader).glob("*.json")), "the round to begin")
         for host in set(self.estate.everyone) - {self.leader}:
             self.start_backup(host, "join", self.subject.host(host).mount)
 
@@ -250,6 +249,15 @@ def under_load(estate: Estate, name: str, seconds: float, meanwhile: Callable[[]
     })
 
 
+def seconds_of_listing(directory: Path) -> float:
+    began = time.monotonic()
+    try:
+        subprocess.run(["ls", "-l", directory], stdout=subprocess.DEVNULL, check=True, timeout=LONGEST_LISTING_SECONDS)
+    except subprocess.TimeoutExpired:
+        return float("inf")
+    return time.monotonic() - began
+
+
 def live_through_it(estate: Estate) -> None:
     site, subject, contest = estate.site, estate.subject, estate.contest
     with estate.timed("cloning"):
@@ -274,19 +282,19 @@ def live_through_it(estate: Estate) -> None:
         contest.record(subject, **night.check())
     with estate.timed("reading_back"):
         contest.record(subject, pages_read_back=estate.read_back())
-    with metered(subject) as listing:
-        names = [churn.image for churns in estate.churns for churn in churns][:: site.images * site.hosts // LISTED_FILES + 1]
-        subprocess.run(["ls", "-l", *names], cwd=subject.host(estate.alive[0]).mount, stdout=subprocess.DEVNULL, check=True)
-    contest.record(subject, ls_ms_per_file=1000 * listing["seconds"] / len(names))
-    with estate.timed("check"):
-        subject.lab.check()
+    with ThreadPoolExecutor(1) as beside:
+        listing = beside.submit(seconds_of_listing, subject.path("vms", estate.alive[0]))
+        with estate.timed("check"):
+            subject.lab.check()
+        contest.record(subject, ls_s=listing.result())
 
 
 def harder_target(contest: Contest) -> None:
     """120 hosts and 15,000 clones with a week of snapshots: floods, then a night too, and then 32 hosts die."""
     site = Site(contest)
     site.images = contest.scaled(site.images, FLOODING_DISKS + 2)
-    array = site.array | {"link_rate": f"{LINK_MIB}M", "in_memory": "64M"}
+    # There are no cores for the threads of 240 sessions to poll on.
+    array = site.array | {"link_rate": f"{LINK_MIB}M", "in_memory": "64M", "polls": False}
     for _ in contest.rounds():
         with contest.subjects(["atsfs"], hosts=site.hosts, images=0, size=contest.scaled("256T", None), percent_full=80,
                               fresh_blocks=600, grace=f"{site.grace_seconds}s", array_options=array,

@@ -219,7 +219,7 @@ TARGETS = [
     cost("harder-target", "Survivors that are fenced", "deaths_fences", bound=0),
     cost("harder-target", "The first backup of all disks, s", "backups_s"),
     cost("harder-target", "Backups that fail", "failed_backups", bound=0),
-    cost("harder-target", "`ls -l`, ms for each file", "ls_ms_per_file"),
+    cost("harder-target", "`ls -l` of their directory, s", "ls_s"),
     cost("harder-target", "`check`, s", "check_s", bound=60),
     cost("checkpoints", "With checkpoints and wraps, p99.9 ms", "p999_ms", "thick", 2),
     rate("checkpoints", "Wraps of the journal meanwhile", "wraps", bound=1),
