@@ -15,6 +15,7 @@ from subjects import MIB, Atsfs
 
 PAGE, CHANGED_PAGES, TEMPLATE_BLOCKS = 4096, 4, 16
 CHECKED_DISKS = 20
+DEFAULT_WORKERS, FIRST_NIGHTS_WORKERS = 8, 64  # the first night only sets the scene
 
 
 def make_fleet(subject: Atsfs, count: int) -> list[Path]:
@@ -36,10 +37,10 @@ def change(disk: Path) -> None:
             os.pwrite(file.fileno(), random.randbytes(PAGE), block + page * PAGE)
 
 
-def back_up(subject: Atsfs, destination: Path, files: int) -> float:
+def back_up(subject: Atsfs, destination: Path, files: int, workers: int = DEFAULT_WORKERS) -> float:
     began = time.monotonic()
     done = subject.lab.atsfs("backup", "run", subject.path("fleet", 0), "--to", destination, "--keep", "1", "--json",
-                             timeout=3600)
+                             "--parallel", workers, timeout=3600)
     if json.loads(done.stdout)["done"] != files:
         raise WrongAnswer(f"a night has missed files: {done.stdout}")
     return time.monotonic() - began
@@ -66,7 +67,7 @@ def check(subject: Atsfs, destination: Path, disks: list[Path],
 def nights_to(contest: Contest, subject: Atsfs, destination: Path, disks: list[Path]) -> None:
     guest = {1: {"guest": {"images": [0], "rate": 2000, "reads": 1, "overwrites": 1}}}
     seconds, files = contest.scaled(10, 0.2), len(disks) + 1
-    contest.say(f"the first night took {back_up(subject, destination, files):.0f} s")
+    contest.say(f"the first night took {back_up(subject, destination, files, FIRST_NIGHTS_WORKERS):.0f} s")
     for _ in contest.turns([subject]):
         with ThreadPoolExecutor(32) as pool:
             list(pool.map(change, disks))

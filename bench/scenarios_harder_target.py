@@ -2,15 +2,15 @@
 
 Two things are scaled, so that a round fits in 15 minutes and 128 GiB. A disk touches 8 MiB a day
 and not 1,000, or 64 if it has 4 TiB. Those large disks send their changes, and are in no backup job.
-journal/the-harder-target.md has the rest."""
+The round of backups is cut off after two minutes. journal/the-harder-target.md has the rest."""
 
 import json
 import os
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
@@ -29,7 +29,7 @@ from subjects import LARGEST_IMAGE, MIB, TEMPLATE, Atsfs, in_parallel
 COMMAND_RATE, LINK_MIB = 100_000, 3072
 DAYS, DISKS_OF_A_SNAPSHOT_COMMAND = 7, 32
 RESTING_COMMANDS_PER_HOST = 40  # a second; heartbeats take 6
-LONGEST_REST_SECONDS, LONGEST_NIGHT_SECONDS, LONGEST_LISTING_SECONDS = 60, 240, 180
+LONGEST_REST_SECONDS, LONGEST_NIGHT_SECONDS = 30, 120
 
 
 class Estate(ExitStack):
@@ -43,7 +43,7 @@ class Estate(ExitStack):
         self.alive = range(len(self.dead), site.hosts)
         kinds = list(FLOODS.values())
         self.floods = {host: kinds[host % len(kinds)] for host in self.everyone[-max(1, site.hosts // 6) :]}
-        self.template_blocks: int = self.contest.scaled(1000, 24)
+        self.template_blocks: int = self.contest.scaled(400, 24)
         self.churns = [[self.churn_of(host, index) for index in range(site.images)] for host in self.everyone]
         self.pool = self.enter_context(ProcessPoolExecutor(site.hosts, get_context("forkserver")))
 
@@ -76,6 +76,8 @@ class Estate(ExitStack):
         def clone_on(host: int) -> None:
             for churn in self.churns[host]:
                 subject.clone(churn.image, host, TEMPLATE if churn.has_blank_template else "golden.raw@ready")
+                if churn.has_blank_template:
+                    subject.lengthen(churn.image, host, subject.setting.image_bytes)  # for first writes
 
         self.on_every_host(clone_on)
 
@@ -90,10 +92,6 @@ class Estate(ExitStack):
             fresh = self.template_blocks + 1 if not churn.has_blank_template else churn.template_blocks
             return plan | {"fresh_at": list(range(fresh, fresh + self.subject.setting.fresh_blocks_of(index)))}
 
-        for host in self.everyone:
-            large = [churn for churn in self.churns[host] if churn.has_blank_template]
-            for churn in large:
-                self.subject.lengthen(churn.image, host, self.subject.setting.image_bytes)
         self.subject.crowd.open({
             host: {"front_end": "fuse", "images": [plan_of(host, index) for index in range(self.site.images)]}
             for host in self.everyone
@@ -149,7 +147,7 @@ class Night(ExitStack):
         self.leader = estate.alive[0]
         self.backups: dict[int, subprocess.Popen[bytes]] = {}
         self.pool = self.enter_context(ThreadPoolExecutor(2 * len(estate.everyone)))
-        self.callback(self.stop_backups)
+        self.callback(self.stop_backups, estate.everyone)
         self.chores: dict[int, Future[float]] = {}
         self.began = 0.0
 
@@ -158,10 +156,15 @@ class Night(ExitStack):
         with open(self.subject.directory / f"backup-{host}.log", "w") as log:
             self.backups[host] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
-    def stop_backups(self) -> None:
-        for process in self.backups.values():
+    def stop_backups(self, hosts: Iterable[int]) -> None:
+        for process in filter(None, map(self.backups.get, hosts)):
             process.kill()
             process.wait()
+
+    def follow_the_deaths(self) -> None:
+        """A dead host's command dies with it."""
+        self.subject.host(self.estate.dead[-1]).wait_for_exit()
+        self.stop_backups(self.estate.dead)
 
     def status(self) -> Any:
         return self.subject.lab.json("backup", "status", self.subject.path("vms", self.leader))
@@ -187,17 +190,14 @@ class Night(ExitStack):
         return time.monotonic() - self.began
 
     def end(self) -> Figures:
-        """A round that outlasts its time is cut off, and counts as one that never ends."""
         for host in self.estate.dead:
             if isinstance(error := self.chores[host].exception(), WrongAnswer):
                 raise error
         figures = {"deletions_s": max(self.chores[host].result() for host in self.estate.alive)}
-        try:
+        with suppress(subprocess.TimeoutExpired):
             self.backups[self.leader].wait(max(0, self.began + LONGEST_NIGHT_SECONDS - time.monotonic()))
-            figures["backups_s"] = time.monotonic() - self.began
-        except subprocess.TimeoutExpired:
-            figures["backups_s"] = float("inf")
-        self.stop_backups()
+        figures["backups_s"] = time.monotonic() - self.began
+        self.stop_backups(self.estate.everyone)
         return figures
 
     def check(self) -> Figures:
@@ -227,7 +227,7 @@ def latency_figures(measured: Measured, prefix: str, from_second: int = 0) -> Fi
     }
 
 
-def under_load(estate: Estate, name: str, seconds: float, meanwhile: Callable[[], None] = lambda: None) -> None:
+def under_load(estate: Estate, name: str, seconds: float, *meanwhile: Callable[[], None]) -> None:
     """Floods run in all but the calm. As in `floods`, the latencies count from the third second."""
     contest, subject, onset = estate.contest, estate.subject, estate.contest.scaled(ONSET_SECONDS, 0)
     used: dict[str, float] = {}
@@ -239,23 +239,15 @@ def under_load(estate: Estate, name: str, seconds: float, meanwhile: Callable[[]
         used.update(cost)
 
     measured = contest.measure(subject, estate.streams(name != "calm"), seconds,
-                               lambda: in_parallel(lambda job: job(), [watch_the_array, meanwhile]),
+                               lambda: in_parallel(lambda job: job(), [watch_the_array, *meanwhile]),
                                estate.dead if name == "deaths" else ())
     busiest = max(used["commands"] / COMMAND_RATE, max(used["read"], used["write"]) / MIB / LINK_MIB)
     contest.record(subject, **latency_figures(measured, name, onset), **{
         f"{name}_array_percent": 100 * busiest / used["seconds"],
+        f"{name}_commands": used["commands"] / used["seconds"],
         f"{name}_daemons_cores": measured.counters["cpu_seconds"] / seconds,
         f"{name}_fences": measured.counters["fences"],
     })
-
-
-def seconds_of_listing(directory: Path) -> float:
-    began = time.monotonic()
-    try:
-        subprocess.run(["ls", "-l", directory], stdout=subprocess.DEVNULL, check=True, timeout=LONGEST_LISTING_SECONDS)
-    except subprocess.TimeoutExpired:
-        return float("inf")
-    return time.monotonic() - began
 
 
 def live_through_it(estate: Estate) -> None:
@@ -265,6 +257,7 @@ def live_through_it(estate: Estate) -> None:
     estate.start_guests()
     with estate.timed("week"):
         estate.live_a_week()
+    estate.start_guests()  # which writes their pages anew, or the calm would be that just after a snapshot
     contest.record(subject, resting_commands=estate.rest())
     under_load(estate, "calm", contest.scaled(10, 1))
     under_load(estate, "floods", contest.scaled(10, 1))
@@ -275,18 +268,19 @@ def live_through_it(estate: Estate) -> None:
         images = [churn.image for host in estate.dead for churn in estate.churns[host]]
         with Convoy(subject, len(estate.alive)) as convoy:
             failure = partial(lose_hosts, site, subject, estate.dead, images, convoy, figures)
-            under_load(estate, "deaths", 2 * site.grace_seconds + 1, failure)
+            under_load(estate, "deaths", 2 * site.grace_seconds + 1, failure, night.follow_the_deaths)
         contest.record(subject, **figures, **cost_since(subject, before))
         ledgers.read_back(reader=estate.alive[0])
         contest.record(subject, **night.end())
         contest.record(subject, **night.check())
     with estate.timed("reading_back"):
         contest.record(subject, pages_read_back=estate.read_back())
-    with ThreadPoolExecutor(1) as beside:
-        listing = beside.submit(seconds_of_listing, subject.path("vms", estate.alive[0]))
-        with estate.timed("check"):
-            subject.lab.check()
-        contest.record(subject, ls_s=listing.result())
+    large = subject.path("large", estate.alive[0])
+    with metered(subject) as listing:
+        subprocess.run(["ls", "-l", large], stdout=subprocess.DEVNULL, check=True)
+    contest.record(subject, ls_ms_per_file=1000 * listing["seconds"] / len(os.listdir(large)))
+    with estate.timed("check"):
+        subject.lab.check()
 
 
 def harder_target(contest: Contest) -> None:

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -290,6 +291,28 @@ fi
     assert f'atsfs_backup_failed_files{{directory="{second.mount}",destination="{site.address[0]}"}} 0' in (
         without_volume(metrics)
     )
+
+
+def test_a_host_that_joins_late_does_just_what_is_left(make_lab, tmp_path):
+    """It learns of the others' work all at once, and must not take the last round's for it."""
+    first, second = make_lab(hosts=2).hosts
+    site = Site(first.mount, tmp_path / "backups")
+    images = [image_in(site, f"{number}.raw", MiB) for number in range(16)]
+    site.run("--daily", "03:00", "--parallel", "4")
+    contents = [(write_at(image, 0, 4096, "second"), image.read_bytes())[1] for image in images]
+    with ExitStack() as held:
+        for record in list(site.destination.glob("records/*/*.json"))[:3]:  # each holds up one worker
+            fcntl.flock(held.enter_context(open(site.destination / "locks" / record.parent.name / record.stem, "w")),
+                        fcntl.LOCK_EX)
+        leader = subprocess.Popen(site.run_command(), start_new_session=True)
+        held.callback(leader.wait)
+        held.callback(os.killpg, leader.pid, signal.SIGKILL)
+        (attribute,) = (name for name in os.listxattr(images[0]) if name.startswith("trusted.atsfs.backup."))
+        wait_until(lambda: sum(json.loads(os.getxattr(image, attribute))[1] == 2 for image in images) == 13,
+                   "the other disks")
+    report = json.loads(backup("join", second.mount, "--json").stdout)
+    assert (report["done"], report["done_here"]) == (16, 3)
+    assert [site.content_of(image) for image in images] == contents
 
 
 def test_a_backup_that_is_delayed_cannot_prune_a_later_one(make_site, tmp_path):

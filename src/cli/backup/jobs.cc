@@ -35,6 +35,15 @@ Result<uint64_t> inode_of(int file) {
   return fail_with_errno(errno == ESTALE ? Code::stale : Code::io, "cannot stat a file");
 }
 
+// The inode's number shows that the attribute has not been copied from another file.
+Progress progress_in(const std::string& text, uint64_t inode) {
+  using Fields = std::tuple<uint64_t, uint64_t, int64_t, std::string, uint64_t, std::string>;
+  const Result<Fields> fields = convert<Fields>(from_text(text).value_or(Json()));
+  if (!fields || std::get<0>(*fields) != inode) return {};
+  const auto& [ignored, done_in, taken, kind, failed_in, reason] = *fields;
+  return {done_in, taken, kind, failed_in, reason};
+}
+
 }  // namespace
 
 Result<int> parse_time_of_day(const std::string& text) {
@@ -68,15 +77,20 @@ std::string Job::snapshot_prefix() const {
   return fmt::format("{}{}-", backup::snapshot_prefix, destination.substr(0, 8));
 }
 
-// The inode's number shows that the attribute has not been copied from another file.
 Result<Progress> Progress::read(int file, const Job& job) {
   ASSIGN(const auto text, read_xattr(file, xattr_of(job)));
   ASSIGN(const uint64_t inode, inode_of(file));
-  using Fields = std::tuple<uint64_t, uint64_t, int64_t, std::string, uint64_t, std::string>;
-  const Result<Fields> fields = convert<Fields>(from_text(text.value_or("")).value_or(Json()));
-  if (!fields || std::get<0>(*fields) != inode) return Progress();
-  const auto& [ignored, done_in, taken, kind, failed_in, reason] = *fields;
-  return Progress{done_in, taken, kind, failed_in, reason};
+  return progress_in(text.value_or(""), inode);
+}
+
+Result<std::vector<Progress>> Progress::read_each(const SourceVolume& volume,
+                                                  const std::vector<FileId>& files,
+                                                  const Job& job) {
+  ASSIGN(const std::vector<std::string> texts, volume.xattr_of_each(files, xattr_of(job)));
+  std::vector<Progress> all(files.size());
+  for (size_t index = 0; index < files.size(); ++index)
+    all[index] = progress_in(texts[index], files[index].inode_number());
+  return all;
 }
 
 Status Progress::write(int file, const Job& job) const {

@@ -61,6 +61,9 @@ Result<int> parse_time_of_day(const std::string& text);
 // How far one job has got with one file.
 struct Progress {
   static Result<Progress> read(int file, const Job& job);
+  // Much cheaper for many. It is blank where it cannot be read.
+  static Result<std::vector<Progress>> read_each(const SourceVolume& volume,
+                                                 const std::vector<FileId>& files, const Job& job);
   Status write(int file, const Job& job) const;
   static void erase(int file, const Job& job);
 

@@ -15,11 +15,13 @@ constexpr Duration shortest_rest = 100ms, longest_rest = 20s;
 // How often a group may turn out to have changed since it was surveyed.
 constexpr int most_patient_changes = 10, most_changes = 20;
 constexpr size_t most_kept_failures = 1000;
+// To open a file and find it done costs the array about as much as to ask after so many at once.
+constexpr size_t files_asked_for_one_look = 256;
 
 using Key = std::pair<std::string, FileId>;
 Key key_of(const SourceFile& file) { return {file.volume->id, file.id}; }
 
-enum class Outcome { settled, busy, changed };
+enum class Outcome { untried, settled, done_by_another, busy, changed };
 
 class RoundWork {
  public:
@@ -37,6 +39,7 @@ class RoundWork {
     for (Duration rest = shortest_rest; !waiting_.empty();) {
       const size_t before = settled_.size();
       if (make_a_pass()) TRY(survey());
+      if (is_behind_the_others()) TRY(catch_up());
       if (waiting_.empty()) break;
       TRY(board_.job(job_.id));
       rest = settled_.size() > before ? shortest_rest : std::min(2 * rest, longest_rest);
@@ -71,10 +74,11 @@ class RoundWork {
     }
     has_surveyed_ = true;
     meter_.expect(files);
-    // Our own guests first, since no other host can freeze them. For the rest, the hosts begin at
-    // different places.
+    // Our own guests first, since no other host can freeze them, or take their snapshots as cheaply.
+    // For the rest, the hosts begin at different places.
     const auto others = std::ranges::partition(waiting_, [&](const Group* group) {
-      return group->runs && group->vm->host == volume_->host;
+      return group->runs ? group->vm->host == volume_->host
+                         : group->files.front().holder == volume_->host;
     });
     std::ranges::shuffle(others, std::mt19937_64(random_number()));
     return ok();
@@ -82,16 +86,49 @@ class RoundWork {
 
   // Returns whether the survey is out of date.
   bool make_a_pass() {
-    std::vector<Outcome> outcomes(waiting_.size());
+    std::vector<Outcome> outcomes(waiting_.size(), Outcome::untried);
     in_parallel(waiting_.size(), destinations_.size(), [&](size_t worker, size_t index) {
+      if (is_behind_the_others()) return;
       outcomes[index] = try_group(*waiting_[index], destinations_[worker]);
+      if (outcomes[index] == Outcome::done_by_another) ++vain_looks_;
     });
     std::vector<const Group*> left;
-    for (size_t index = 0; index < outcomes.size(); ++index) {
-      if (outcomes[index] != Outcome::settled) left.push_back(waiting_[index]);
+    for (const Outcome kind : {Outcome::untried, Outcome::changed, Outcome::busy}) {
+      for (size_t index = 0; index < outcomes.size(); ++index) {
+        if (outcomes[index] == kind) left.push_back(waiting_[index]);
+      }
     }
     waiting_ = std::move(left);
     return std::ranges::count(outcomes, Outcome::changed) > 0;
+  }
+
+  bool is_behind_the_others() const {
+    return vain_looks_ > waiting_.size() / files_asked_for_one_look;
+  }
+
+  // Or each host would open every file that the others have done.
+  Status catch_up() {
+    vain_looks_ = 0;
+    std::vector<FileId> files;
+    for (const Group* group : waiting_) {
+      for (const SourceFile& file : group->files) {
+        if (file.volume->id == volume_->id) files.push_back(file.id);
+      }
+    }
+    if (files.empty()) return ok();
+    ASSIGN(const std::vector<Progress> all, Progress::read_each(*volume_, files, job_));
+    std::map<Key, const Progress*> done;
+    for (size_t index = 0; index < files.size(); ++index) {
+      if (all[index].round >= job_.round.number) done[{volume_->id, files[index]}] = &all[index];
+    }
+    std::erase_if(waiting_, [&](const Group* group) {
+      const bool is_done = std::ranges::all_of(
+          group->files, [&](const SourceFile& file) { return done.contains(key_of(file)); });
+      if (!is_done) return false;
+      for (const SourceFile& file : group->files) settle(file, *done.at(key_of(file)));
+      return true;
+    });
+    return ok();
   }
 
   int changes_of(const Group& group, int more = 0) {
@@ -214,7 +251,7 @@ class RoundWork {
       disks.push_back({file, std::move(opened)});
     }
     ASSIGN(bool is_settled, is_settled_already(disks));
-    if (is_settled) return Outcome::settled;
+    if (is_settled) return Outcome::done_by_another;
     ASSIGN(const bool is_written, is_being_written(group));
     if (is_for_its_own_host(group)) return Outcome::busy;
     for (OpenDisk& disk : disks) {
@@ -224,7 +261,7 @@ class RoundWork {
       if (!is_ours) return Outcome::busy;
     }
     ASSIGN(is_settled, is_settled_already(disks));
-    if (is_settled) return Outcome::settled;
+    if (is_settled) return Outcome::done_by_another;
 
     // A snapshot that is taken from now on counts for every round that has begun.
     const Result<Job> latest = board_.job(job_.id);
@@ -294,6 +331,8 @@ class RoundWork {
   std::set<Key> due_;
   std::set<fs::path> due_paths_;
   std::vector<const Group*> waiting_;
+
+  std::atomic<size_t> vain_looks_ = 0;  // since it last caught up
 
   std::mutex mutex_;
   std::set<Key> settled_;

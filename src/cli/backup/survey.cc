@@ -7,9 +7,11 @@
 #include <xxhash.h>
 
 #include <mutex>
+#include <numeric>
 
 #include "check/reading/catalog.h"
 #include "check/reading/registry.h"
+#include "check/views/survey.h"
 #include "cli/report.h"
 #include "cli/snapshot_calls.h"
 #include "layout/policy.h"
@@ -38,6 +40,28 @@ Task<Result<int>> read_holder(FileId file, std::string* holder, const check::Rea
   if (!leases[0]->record.writer) co_return 0;
   CO_ASSIGN(const check::Registry registry, co_await check::Registry::read(reader));
   *holder = writer_of(leases[0]->record, registry);
+  co_return 0;
+}
+
+Task<Status> read_one_xattr(const check::Reader& reader, FileId file, const std::string& name,
+                            std::string& value) {
+  CO_ASSIGN(check::Xattrs xattrs, co_await check::read_xattrs(reader, file));
+  value = std::move(xattrs[name]);
+  co_return ok();
+}
+
+Task<Result<int>> read_xattr_of_each(const std::vector<FileId>* files, const std::string* name,
+                                     std::vector<std::string>* values,
+                                     const check::Reader& reader) {
+  constexpr size_t files_in_hand = 256;
+  const check::Reader gathering = reader.gathering();
+  std::vector<size_t> order(files->size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t place) { return (*files)[place].index; });
+  const check::IndexedWork work = [&](uint64_t turn) {
+    return read_one_xattr(gathering, (*files)[order[turn]], *name, (*values)[order[turn]]);
+  };
+  CO_TRY(co_await check::for_each_index(reader.runtime(), order.size(), work, files_in_hand));
   co_return 0;
 }
 
@@ -122,6 +146,13 @@ Result<std::string> SourceVolume::holder_of(FileId file) const {
   std::string holder;
   TRY(report_on(target, std::bind_front(read_holder, file, &holder)));
   return holder;
+}
+
+Result<std::vector<std::string>> SourceVolume::xattr_of_each(const std::vector<FileId>& files,
+                                                             const std::string& name) const {
+  std::vector<std::string> values(files.size());
+  TRY(report_on(target, std::bind_front(read_xattr_of_each, &files, &name, &values)));
+  return values;
 }
 
 std::string SourceVolume::place_of(const fs::path& path) const {

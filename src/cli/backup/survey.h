@@ -22,6 +22,9 @@ struct SourceVolume {
 
   // The host that is writing that file now, or "".
   Result<std::string> holder_of(FileId file) const;
+  // That attribute of each, or "" if it has none or cannot be read. Neighbours share a command.
+  Result<std::vector<std::string>> xattr_of_each(const std::vector<FileId>& files,
+                                                 const std::string& name) const;
   fs::path path_of(const std::string& place) const { return mountpoint.native() + place; }
   std::string place_of(const fs::path& path) const;
 
