@@ -5,6 +5,7 @@ import os
 import random
 import subprocess
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from subjects import MIB, Atsfs
 
 PAGE, CHANGED_PAGES, TEMPLATE_BLOCKS = 4096, 4, 16
 CHECKED_DISKS = 20
+DEFAULT_WORKERS, FIRST_NIGHTS_WORKERS = 8, 64  # the first night only sets the scene
 
 
 def make_fleet(subject: Atsfs, count: int) -> list[Path]:
@@ -35,16 +37,21 @@ def change(disk: Path) -> None:
             os.pwrite(file.fileno(), random.randbytes(PAGE), block + page * PAGE)
 
 
-def back_up(subject: Atsfs, destination: Path, files: int) -> float:
+def back_up(subject: Atsfs, destination: Path, files: int, workers: int = DEFAULT_WORKERS) -> float:
     began = time.monotonic()
     done = subject.lab.atsfs("backup", "run", subject.path("fleet", 0), "--to", destination, "--keep", "1", "--json",
-                             timeout=3600)
+                             "--parallel", workers, timeout=3600)
     if json.loads(done.stdout)["done"] != files:
         raise WrongAnswer(f"a night has missed files: {done.stdout}")
     return time.monotonic() - began
 
 
-def check(subject: Atsfs, destination: Path, disks: list[Path]) -> None:
+def compare_whole(disk: Path, copy: Path) -> None:
+    subprocess.run(["qemu-img", "compare", "-q", "-f", "raw", "-F", "raw", copy, disk], check=True)
+
+
+def check(subject: Atsfs, destination: Path, disks: list[Path],
+          compare: Callable[[Path, Path], None] = compare_whole) -> None:
     def verify(disk: Path) -> None:
         if json.loads(subject.lab.atsfs("backup", "verify", disk, "--to", destination, "--json").stdout)["equal"] != 1:
             raise WrongAnswer(f"the backup of {disk} cannot be compared")
@@ -53,14 +60,14 @@ def check(subject: Atsfs, destination: Path, disks: list[Path]) -> None:
         list(pool.map(verify, random.sample(disks, min(len(disks), CHECKED_DISKS))))
     copy = subject.directory / "copy"
     subject.lab.atsfs("backup", "restore", disks[0], "--from", destination, "--as", copy)
-    subprocess.run(["qemu-img", "compare", "-q", "-f", "raw", "-F", "raw", copy, disks[0]], check=True)
+    compare(disks[0], copy)
     copy.unlink()
 
 
 def nights_to(contest: Contest, subject: Atsfs, destination: Path, disks: list[Path]) -> None:
     guest = {1: {"guest": {"images": [0], "rate": 2000, "reads": 1, "overwrites": 1}}}
     seconds, files = contest.scaled(10, 0.2), len(disks) + 1
-    contest.say(f"the first night took {back_up(subject, destination, files):.0f} s")
+    contest.say(f"the first night took {back_up(subject, destination, files, FIRST_NIGHTS_WORKERS):.0f} s")
     for _ in contest.turns([subject]):
         with ThreadPoolExecutor(32) as pool:
             list(pool.map(change, disks))
