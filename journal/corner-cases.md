@@ -20,7 +20,6 @@ These add to [guests.md](../docs/guests.md). The reasons are in [tickets.md](tic
 - `atsfs handoff --cancel` withdraws a handoff. The handoffs for a VM's other files do not expire while it is being migrated or restored.
 - `atsfs ticket --no-media` leaves out the files that are marked rewritable. To have `--last` or a snapshot's ticket cover backing files, run `atsfs ticket --before-start` before the VM boots, and give what it printed as `--bases`.
 - `--from` refuses a host that has two QEMU processes for the image. Name one with `--ticket`.
-- Without libvirt, a VM that has migrated needs `--unchecked` to hot-plug a disk from a volume on which it has none yet.
 - `atsfs ticket` refuses a VM that was saved by `background-snapshot` if it has locks or `auto-read-only`, as `-drive` does. Otherwise only a write after that command cancels the ticket.
 
 ### With `locking=off`
