@@ -34,7 +34,7 @@ def transcript(lab: Lab, fleet: Fleet) -> list[str]:
 def to_svg(lines: list[str]) -> str:
     width = round(max(map(len, lines)) * LETTER_WIDTH) + 2 * MARGIN
     height = len(lines) * LINE_HEIGHT + 2 * MARGIN
-    parts = [f'<svg xmlns="http://www.w3.org/2000/svg" width="{width}" height="{height}" '
+    parts = [f'<svg xmlns="http://www.w3.org/2000/svg" xml:space="preserve" width="{width}" height="{height}" '
              f'viewBox="0 0 {width} {height}" font-family="Menlo,DejaVu Sans Mono,Consolas,monospace" font-size="13">',
              '<rect width="100%" height="100%" rx="6" fill="#1d2129"/>']
     for row, line in enumerate(lines, 1):
