@@ -117,6 +117,7 @@ OpenOptions options_to_look(const OpenOptions& host, const NameInUse& use) {
           .role = use.is_reserved ? KeyKind::observer : KeyKind::host,
           .initiator_name = host.initiator_name,
           .admits_ports_names = use.admits_ports_names,
+          .has_no_old_writes = host.has_no_old_writes,
           .chap_secret_file = host.chap_secret_file,
           .is_timed_volume = host.is_timed_volume,
           .read_only = true,

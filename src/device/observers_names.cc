@@ -1,11 +1,17 @@
 #include "device/observers_names.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <filesystem>
 
 #include "device/full_status.h"
 #include "device/key_reach.h"
 #include "device/paths/path_keys.h"
 #include "device/scsi/lun_traits.h"
+#include "device/scsi/sessions.h"
 
 namespace atsfs {
 namespace {
@@ -25,6 +31,22 @@ Task<Status> look_for_older_isids(EventLoop* loop, const std::vector<IscsiLogin>
   co_return ok();
 }
 
+std::filesystem::path note_of_clearance(const std::string& name, const std::string& lun) {
+  return NameLock::file_of(name, lun) + ".cleared";
+}
+
+Task<Status> look_for_a_reservation(EventLoop* loop, bool* is_ours, Path& path) {
+  const Result<std::vector<uint64_t>> keys = co_await read_keys_on(*loop, path);
+  if (failed_with(keys, Code::unsupported)) co_return ok();
+  CO_TRY(keys);
+  const auto command = scsi::read_reservation();
+  const Reply reply = co_await execute_patiently(*loop, path, command);
+  CO_TRY(scsi::to_status(reply, "read the reservation"));
+  CO_ASSIGN(const bool is_reserved, scsi::parse_is_reserved(command.received(reply)));
+  *is_ours = is_reserved && (keys->empty() || std::ranges::any_of(*keys, is_atsfs_key));
+  co_return ok();
+}
+
 Task<Result<bool>> try_a_key(EventLoop& loop, const OpenOptions& options, Device& device) {
   // Where no reservation of ours can be, no key keeps anything out.
   const Result<bool> is_reserved = co_await device.is_reserved();
@@ -38,10 +60,31 @@ Task<Result<bool>> try_a_key(EventLoop& loop, const OpenOptions& options, Device
   CO_TRY(registered);
   const bool is_for_the_name = co_await may_be_the_whole_names(&loop, options, key);
   (void)co_await device.unregister_key();
+  if (!is_for_the_name && !options.initiator_name.empty())
+    clear_observers_name(options.initiator_name, identity_of_lun(device));
   co_return is_for_the_name;
 }
 
 }  // namespace
+
+bool is_observers_name_cleared(const std::string& name, const std::string& lun) {
+  return access(note_of_clearance(name, lun).c_str(), F_OK) == 0;
+}
+
+void clear_observers_name(const std::string& name, const std::string& lun) {
+  if (is_observers_name_cleared(name, lun)) return;
+  const std::filesystem::path note = note_of_clearance(name, lun);
+  const FileDescriptor file(open(note.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  const FileDescriptor parent(open(note.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file || fsync(parent.number()) != 0) spdlog::warn("cannot write {}", note.string());
+}
+
+Task<Result<bool>> is_reserved_by_atsfs(EventLoop& loop, const OpenOptions& options) {
+  bool is_ours = false;
+  CO_TRY(co_await ask_any_path(loop, options,
+                               std::bind_front(look_for_a_reservation, &loop, &is_ours)));
+  co_return is_ours;
+}
 
 Task<Result<bool>> may_go_by_port(EventLoop& loop, const OpenOptions& options,
                                   const Identity& observer) {

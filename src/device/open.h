@@ -131,6 +131,8 @@ Result<std::vector<std::unique_ptr<Path>>> make_paths(EventLoop& loop, const Ope
                                                       bool names_their_ports = false);
 // Whether an observer can log in under a name that has its port in it, and has cause to.
 Task<Result<bool>> admits_ports_names(EventLoop& loop, const OpenOptions& options);
+// For a conversion. It registers an observer for a moment, if that can let in no old write.
+Task<Result<bool>> may_keep_one_key_for_a_name(EventLoop& loop, OpenOptions options);
 // Whether those paths must, if the tool is to write: see observers_names.h. A LUN with keys is not
 // tested.
 Task<bool> must_name_their_ports(EventLoop& loop, OpenOptions options);

@@ -1,12 +1,14 @@
 """The table of src/device/observers_names.h."""
 
 import contextlib
+import re
 import socket
 import subprocess
 import threading
 from urllib.parse import urlsplit
 
 import pytest
+from lab_host import RESTART
 from separate_machine import NAME
 from test_taking_a_name import Story
 from test_unrecorded_sessions import format_again
@@ -91,6 +93,87 @@ def test_nor_one_that_was_left_under_the_name_of_3b9bbe59s_commands(make_story, 
         story.cast.callback(command.kill)
     wait_until(lambda: any(each["op"] == "read" for each in story.san.held()), "its observer to have a key", 120)
     assert story.late_writes() == []
+
+
+def admit_only(story, *more):
+    names = [NAME.format(f"kvm1{end}") for end in ("", ":path2", ":observer", ":observer:path2")]
+    story.san.options += [f"--admit={name}" for name in (*names, *more)]
+    story.san.restart()
+
+
+def ports_names_in(refusal):
+    return re.search(r"Let the array admit (.*?)\. Or", refusal)[1].split(" and ")
+
+
+@pytest.mark.parametrize("command", ["mount", "check", "upgrade", "format"])
+def test_nor_where_the_array_admits_only_that_name(make_story, command):
+    story = make_story("initiator")
+    peer = NAME.format("kvm9")
+    admit_only(story, peer, NAME.format("kvm1:observer:observer"))
+    older = story.machine("kvm1", "kvm1:observer", story.urls[:1])
+    older.options += ["--workers", "0", "--sessions", "1", "--no-old-writes"]
+    story.queue_writes_of(older)
+    older.pause()
+    evict_under_its_ports_name(story, older)
+    spare, before = story.spare(), registrations(story)
+    if command == "mount":
+        assert not spare.mounts()
+        said = spare.log_tail(1)
+    else:
+        said = subprocess.run([spare.program, command, spare.url, "--initiator-name", NAME.format("kvm1"),
+                               *["--force", "--skip-qualify"] * (command == "format")],
+                              stderr=subprocess.PIPE, text=True, check=False).stderr
+    assert ports_names_in(said) and registrations(story) == before
+    assert story.late_writes() == []
+
+
+def registrations(story):
+    return sum(each["reserve_out"]["commands"] for each in story.san.counters().values() if "reserve_out" in each)
+
+
+def evict_under_its_ports_name(story, host):
+    command = [story.owner().program, "evict", story.urls[1], host.name, "--initiator-name",
+               NAME.format("kvm9")]
+    subprocess.run(command, check=True)
+
+
+@pytest.mark.parametrize("way", ["the names of its ports", "the operator's word"])
+def test_that_refusal_has_two_ways_on(make_story, way):
+    story = make_story("nexus")
+    admit_only(story)
+    host = story.owner()
+    if way == "the operator's word":
+        assert host.mounts_once_vouched_for()
+        host.stop()
+    else:
+        assert not host.mounts()
+        admit_only(story, *ports_names_in(host.log_tail(1)))
+    assert host.mounts()
+
+
+def test_a_machine_that_has_tested_the_array_as_it_formatted_needs_neither(make_story, tmp_path):
+    story = make_story("nexus")
+    admit_only(story)
+    host = story.owner()
+    subprocess.run([host.program, "format", story.urls[0], "--force", "--skip-qualify", "--initiator-name",
+                    NAME.format("kvm1")], check=True)
+    assert host.mounts()
+
+
+@pytest.mark.parametrize("array", ["nexus", "name", "initiator"])
+def test_a_daemon_that_is_replaced_tests_the_array_with_its_own_key(make_story, array):
+    """The note is removed, since an earlier release has left none."""
+    story = make_story(array)
+    admit_only(story)
+    host = story.owner()
+    host.options += ["--sessions", "2"]
+    assert host.mounts_once_vouched_for()
+    note, = (host.directory / "disk").glob("*.cleared")
+    note.unlink()
+    host.kill_daemon(RESTART)
+    assert host.mounts()
+    host.stop()
+    assert host.mounts() == (array != "initiator")
 
 
 def test_a_format_that_was_cut_off_makes_nobody_vouch(make_story):

@@ -5,7 +5,6 @@
 #include "cli/report.h"
 #include "cli/target.h"
 #include "cluster/feature_switch.h"
-#include "device/observers_names.h"
 #include "volume/conversion.h"
 
 namespace atsfs::cli {
@@ -38,8 +37,7 @@ Status require_that_keys_tell_sessions_apart(const std::string& url) {
   OpenOptions options = login_options();
   options.url = url;
   ASSIGN(options, with_portals(options));
-  ASSIGN(const bool is_for_the_name,
-         loop.run(needs_a_name_for_each_port(loop, options, {loop.random(), true})));
+  ASSIGN(const bool is_for_the_name, loop.run(may_keep_one_key_for_a_name(loop, options)));
   if (!is_for_the_name) return ok();
   return fail(Code::not_ready,
               "this array keeps one key for a name at all portals, which could let in writes that "
@@ -79,6 +77,7 @@ Result<int> convert(const std::string& url, Words words) {
 
 Result<int> upgrade(const std::string& target, Words words) {
   Features before;
+  login_options().has_no_old_writes = words.has_no_old_writes;
   TRY(report_on(target, std::bind_front(read_features, &before)));
   if (!before.has_the_format() && is_device_url(target)) return convert(target, words);
   TRY(require_the_format(before));

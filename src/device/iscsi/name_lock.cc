@@ -68,7 +68,7 @@ Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const 
   }
   lock->is_a_daemons_ = !mountpoint.empty();
   lock->owner_path_ = path + ".owner";
-  lock->path_ = path_of("/var/lib", name, lun);
+  lock->path_ = file_of(name, lun);
   lock->file_ = open_under("/var/lib", lock->path_);
   // A local disk that has gone read-only must not fail a restart, which binds nothing new.
   if (!lock->file_)
@@ -78,6 +78,10 @@ Result<std::shared_ptr<NameLock>> NameLock::take(const std::string& name, const 
   }
   of_this_process[path] = lock;
   return lock;
+}
+
+std::string NameLock::file_of(const std::string& name, const std::string& lun) {
+  return path_of("/var/lib", name, lun);
 }
 
 std::optional<std::string> NameLock::mountpoint_of_holder(const std::string& name,

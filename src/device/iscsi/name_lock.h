@@ -33,6 +33,7 @@ class NameLock {
   // `mountpoint`.
   static Result<std::shared_ptr<NameLock>> take(const std::string& name, const std::string& lun,
                                                 const std::string& mountpoint);
+  static std::string file_of(const std::string& name, const std::string& lun);  // its bindings
   // Of the daemon that has it, if one does.
   static std::optional<std::string> mountpoint_of_holder(const std::string& name,
                                                          const std::string& lun);
