@@ -20,7 +20,7 @@ Result<SavedBase> as_of_now(const NamedBase& base) {
   ASSIGN(const Json answer,
          call_through_restarts(base.path, {{"command", "last_ticket"}, {"inode", base.inode}}));
   ASSIGN(const uint32_t written_in, field<uint32_t>(answer, "written_in"));
-  // A writer may have begun since the guest ended.
+  // What a writer is doing now, no guest can be said to have seen.
   return SavedBase{base.inode, {answer.value("is_held", true) ? 0 : written_in + 1}};
 }
 
@@ -87,6 +87,20 @@ Result<std::string> list_bases(const std::string& image, const std::string& know
     }
   }
   return text;
+}
+
+Result<std::string> list_before_a_start(const std::string& image) {
+  ASSIGN(const uint64_t inode, image_at(image));
+  ASSIGN(const SavedBase itself, as_of_now({image, inode}));
+  return list_bases(image, to_string(itself), Listed::as_of_now);
+}
+
+Result<std::string> bases_beneath(const std::string& image, const std::string& list) {
+  ASSIGN(const uint64_t inode, image_at(image));
+  ASSIGN(const std::vector<SavedBase> listed, parse_bases(list));
+  if (!list.starts_with('+') || listed.front().inode != inode)
+    return fail(Code::invalid, "give --bases what 'atsfs ticket {} --before-start' printed", image);
+  return bases_in(list.substr(1));
 }
 
 Status check_named_bases(const std::string& image, const std::string& ticket) {

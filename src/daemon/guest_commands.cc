@@ -86,13 +86,41 @@ Result<std::vector<Handle*>> handles_of(Daemon* daemon, FileId file, int32_t pro
   return handles;
 }
 
+void give_list(Daemon& daemon, const Handle& guests, std::optional<std::string> list) {
+  const Token& token = guests.token();
+  if (has_an_entry(daemon, token.process, token.file))
+    note_brought_list(daemon, token.process, token.file, std::move(list));
+}
+
+// The ticket of a guest that only reads the file is a mere list, which must have that file.
+Task<Result<Json>> vouch_for_a_reader(Daemon* daemon, FileId file, Json request) {
+  CO_ASSIGN(const std::string list, field<std::string>(request, "ticket"));
+  CO_ASSIGN(const std::vector<SavedBase> bases, parse_bases(list));
+  if (std::ranges::count(bases, file.inode_number(), &SavedBase::inode) == 0)
+    co_return fail(Code::superseded, "this is not a file that the guest of that ticket has read");
+  const std::shared_ptr<Volume> volume = daemon->volume();
+  CO_TRY(co_await check_bases(volume, list, std::nullopt));
+  if (const Result<int32_t> process = field<int32_t>(request, "process")) {
+    CO_ASSIGN(const std::vector<Handle*> handles, handles_of(daemon, file, *process));
+    give_list(*daemon, *handles.front(), list);
+  } else {
+    Credential credential = Credential::missing();
+    credential.history = volume->lineage().history;
+    CO_TRY(note_bases(*daemon, file, credential.ticket, list));
+    CO_TRY(daemon->vouchers().leave(file, credential));
+  }
+  co_return Json::object();
+}
+
 Task<Result<Json>> vouch(Daemon* daemon, Json request) {
   CO_ASSIGN(const FileId file, file_in(request));
+  const Result<std::string> text = field<std::string>(request, "ticket");
+  if (text && text->starts_with('+')) co_return co_await vouch_for_a_reader(daemon, file, request);
   CO_ASSIGN(const Voucher voucher, voucher_in(request));
   const Result<int32_t> process = field<int32_t>(request, "process");
   if (process) CO_TRY(handles_of(daemon, file, *process));  // before the lease names this host
-  const std::string bases = bases_in(field<std::string>(request, "ticket").value_or(""));
-  CO_TRY(co_await check_bases(daemon->volume(), bases, std::nullopt));
+  const std::optional<std::string> bases = text ? std::optional(bases_in(*text)) : std::nullopt;
+  CO_TRY(co_await check_bases(daemon->volume(), bases.value_or(""), std::nullopt));
   std::set<Process> guests;
   for (const Handle* handle : daemon->guests_handles(file)) guests.insert(handle->token().process);
   const bool names_its_own_target =
@@ -102,6 +130,7 @@ Task<Result<Json>> vouch(Daemon* daemon, Json request) {
   CO_TRY(note_bases(*daemon, file, credential.ticket, bases));
   if (process) {
     CO_ASSIGN(const std::vector<Handle*> handles, handles_of(daemon, file, *process));
+    give_list(*daemon, *handles.front(), bases);
     for (Handle* handle : handles) tickets::show(*handle, credential);
   } else {
     CO_TRY(daemon->vouchers().leave(file, credential));
@@ -121,6 +150,16 @@ std::string bases_of(Daemon& daemon, Process guest, FileId disk) {
     }
   }
   return text;
+}
+
+// One that has arrived with no locks has no lease, and its reads fail once the file has changed.
+Json readers_ticket(Daemon& daemon, const Token& token) {
+  const Credential& shown = token.guest.credential;
+  if (shown.is_missing() && !is_admitted_reader(daemon, token.process, token.file)) return {};
+  const bool is_dated = shown.is_missing() && token.unseen_from == Tenure{};
+  const Tenure unseen_from = is_dated ? shown.tenure : token.unseen_from;
+  if (unseen_from == Tenure{}) return {};
+  return to_string(SavedBase{token.file.inode_number(), unseen_from});
 }
 
 Task<Result<std::string>> without_media(std::shared_ptr<Volume> volume, std::string bases) {
@@ -165,6 +204,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
     if (has_a_lease && !is_stopped)
       written_in[token.process] = handle->image().lease_holder().written_in().value;
     by_process[token.process] = {
+        {"reads", readers_ticket(*daemon, token)},
         {"process", token.process.id},
         {"birth", token.process.birth},
         {"ticket", has_a_ticket ? Json(to_string(ticket_for_a_save(token))) : Json()},

@@ -242,12 +242,22 @@ Task<Status> lock_if_named_as_a_base(Filesystem& filesystem, Opening& base) {
 Task<Status> lock_before_a_read(Request request, Opening& opening, uint64_t offset) {
   Filesystem& filesystem = request.filesystem;
   const Handle& handle = *opening.handle;
-  const std::vector<Opening*> own = opening.of_its_process();
+  std::vector<Opening*> own = opening.of_its_process();
   auto is_for_writing = [](const Opening* any) { return any->handle->token().is_open_for_writing; };
   // A target reads its own disk beside its source.
-  const bool is_arriving = opening.program() != Program::guest &&
-                           (handle.token().guest.credential.names_a_hold() ||
-                            !filesystem.host.link_watch().has_arrived(handle.token().process));
+  const Credential shown = handle.token().guest.credential;
+  bool is_arriving =
+      opening.program() != Program::guest &&
+      (shown.names_a_hold() || !filesystem.host.link_watch().has_arrived(handle.token().process));
+  // One that writes nothing here never arrives, and the operator's word covers no later write.
+  if (is_arriving && shown.kind == Credential::Kind::needless && offset != 0 &&
+      !handle.is_held_for(Access::exclusive) && !handle.is_being_handed_here() &&
+      std::ranges::none_of(own, is_for_writing) && std::ranges::none_of(own, takes_locks)) {
+    const Startup startup =
+        co_await filesystem.programs.startup_of(handle.token().process.id, opening.marks.user);
+    is_arriving = startup != Startup::over;
+    own = opening.of_its_process();
+  }
   if (is_arriving || handle.is_suspended() || std::ranges::any_of(own, is_for_writing) ||
       !guard("base_is_locked_before_a_read"))
     co_return ok();

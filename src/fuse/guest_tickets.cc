@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/hooks.h"
+#include "fuse/arriving_readers.h"
 #include "fuse/backing_files.h"
 #include "guest/guest_notes.h"
 #include "guest/plugged_disks.h"
@@ -296,7 +297,8 @@ Task<Status> check_saved_bases(Filesystem& filesystem, Opening& opening) {
   const Process guest = opening.handle->token().process;
   const Credential shown = state_of(opening).credential;
   if (state_of(opening).has_held || !shown.names_a_hold()) co_return ok();
-  const std::string bases = bases_for(filesystem.host, opening.handle->id(), shown.ticket);
+  const std::string bases =
+      bases_for(filesystem.host, opening.handle->id(), shown.ticket).value_or("");
   if (bases.empty() || !guard("bases_are_checked_at_the_start")) co_return ok();
   const Startup startup = co_await filesystem.programs.startup_of(guest.id, opening.marks.user);
   std::optional<std::set<FileId>> opened;
@@ -323,6 +325,9 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
     CO_TRY(co_await announce_disk(request.filesystem.host, handle.token().process));
   if (is_opened_again_to_write(opening) && request.filesystem.files.is_guests(opening))
     note_reopener(request.filesystem.host, handle.token().process, handle.id());
+  if (opening.marks.is_yet_to_seek && opening.program() != Program::tpm &&
+      request.filesystem.files.is_guests(opening))
+    note_brought_list(request.filesystem.host, opening);
   if (opening.program() == Program::tpm) CO_TRY(co_await refuse_a_second_tpm(request, opening));
   if (opening.program() == Program::guest && opening.marks.is_yet_to_seek)
     CO_TRY(co_await check_named_bases(request.filesystem, handle.token().process));
@@ -360,12 +365,14 @@ Task<Status> note_guests_open(Request request, Opening& opening) {
 // With auto-read-only, QEMU opens the file to write only after this.
 Task<Status> note_guests_seek(Request request, Opening& opening) {
   const bool is_routine = is_a_routine_seek(request, opening);
-  if (is_routine || !state_of(opening).credential.is_a_guests() || takes_locks(opening))
-    co_return ok();
+  if (is_routine) co_return co_await admit_if_it_loads_state(request.filesystem, opening);
+  if (!state_of(opening).credential.is_a_guests() || takes_locks(opening)) co_return ok();
   Handle& handle = *opening.handle;
   if (guard("old_source_is_refused_its_seek")) CO_TRY(co_await handle.check_may_go_on());
-  if (!handle.token().is_open_for_writing)
+  if (!handle.token().is_open_for_writing) {
+    CO_TRY(co_await admit_arriving_reader(request.filesystem, opening));
     co_return co_await lock_if_named_as_a_base(request.filesystem, opening);
+  }
   const GuestState& guest = state_of(opening);
   if (guest.is_holding && guest.is_overwritten && guard("overwritten_guest_stays_stopped")) {
     co_return fail(Code::superseded,

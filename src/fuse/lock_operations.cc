@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "fuse/arriving_readers.h"
 #include "fuse/backing_files.h"
 #include "fuse/changes.h"
 #include "fuse/fenced_links.h"
@@ -13,6 +14,7 @@
 #include "fuse/lock_table.h"
 #include "fuse/qemu_locks.h"
 #include "fuse/request.h"
+#include "guest/plugged_disks.h"
 #include "image/image.h"
 #include "image/tickets.h"
 #include "machine/process.h"
@@ -110,6 +112,15 @@ Task<Status> test_lock(Request request, fuse_ino_t, fuse_file_info info, flock q
   co_return ok();
 }
 
+// Its guest writes no file here, so a save shows only as it lets writers in.
+bool only_reads(OpenFiles& files, const Opening& opening) {
+  const Process guest = opening.handle->token().process;
+  return files.is_guests(opening) && std::ranges::none_of(files.files_of(guest), [&](FileId file) {
+           const Opening* const latest = files.find_latest(guest, file);
+           return latest && latest->handle->token().was_open_for_writing;
+         });
+}
+
 Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   OpenFile& file = opening.file;
   bool stray = (lock.range == qemu_writes || lock.range == qemu_forbids_writers) &&
@@ -118,6 +129,8 @@ Task<Status> serve_unlock(Request request, Opening& opening, ByteLock lock) {
   Instant link_is_seen{};
   if (lock.range == qemu_writes)
     link_is_seen = co_await host.link_watch().note_stop(*opening.handle);
+  if (lock.range == qemu_forbids_writers && !stray && only_reads(request.filesystem.files, opening))
+    co_await note_save(host.loop(), opening.handle->token().process);
   co_await show_locks_that_outlast(opening, lock.owner, lock.range);
   const Status unlocked = co_await unlock(opening, lock.owner, lock.range);
   // It has taken effect, and its release is tried again. After an error QEMU keeps its other locks.
@@ -245,6 +258,8 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
     CO_TRY(co_await request.assign_to_locker(opening, process_of(lock.process)));
     lock.showing = showing_of(filesystem, opening, lock);
   }
+  if (lock.is_qemus() && lock.range == qemu_forbids_writers)
+    CO_TRY(co_await admit_arriving_reader(filesystem, opening));
   if (lock.is_qemus() && runs_a_guest(opening.program()))
     CO_TRY(co_await note_guests_lock(filesystem, opening, lock.range));
   UserQuota::Charges running(quota);

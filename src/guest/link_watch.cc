@@ -170,6 +170,20 @@ Task<> LinkWatch::note_start(Handle& handle) {
   save(*guest);
 }
 
+Task<> LinkWatch::match_now(Handle& handle) {
+  const std::shared_ptr<Guest> guest = guest_of(handle);
+  if (!guest) co_return;
+  co_await look(*guest);
+  const std::shared_ptr<Volume> volume = host_.volume();  // which a resume would let go of
+  for (Handle* any : guest->handles()) {
+    if (!guest->disks.contains(any) || !lacks_a_ticket(any) || any->is_suspended()) continue;
+    const auto call = in_use_.insert(any);
+    (void)co_await tickets::match_links(*any);
+    in_use_.erase(call);
+    call_ended_.notify_all();
+  }
+}
+
 Task<Instant> LinkWatch::note_stop(Handle& handle) {
   const std::shared_ptr<Guest> guest = guest_of(handle);
   if (!guest) co_return Instant{};

@@ -38,10 +38,12 @@ class LinkWatch {
   // For a guest's handle, after tickets::show(), and again if it passes to another process. The
   // guests of one user take turns at being polled.
   void add(Handle& handle, uint32_t user = 0);
-  // Before it is closed. It and the next three do nothing to a handle that was not added.
+  // Before it is closed. It and the next four do nothing to a handle that was not added.
   Task<> remove(Handle& handle);
   // Its guest takes it up: before a hold begins, or gets a new ticket.
   Task<> note_start(Handle& handle);
+  // Its guest takes it up only to read, so its other files get the tickets that have come by now.
+  Task<> match_now(Handle& handle);
   // Its guest is about to give it up. Returns the time by which a target's host has surely seen
   // the connection, for a caller that can keep that open: see tickets::may_have_an_untold_target().
   Task<Instant> note_stop(Handle& handle);

@@ -136,6 +136,20 @@ bool for_each_word(int directory, auto take) {
   return count == 0;
 }
 
+// See packaging/libvirt/atsfs_hook/arrival.py.
+bool is_judged_by_the_hook_in(int directory) {
+  constexpr size_t uuid_bytes = 36;
+  char note[PATH_MAX] = {};
+  bool follows_its_option = false;
+  for_each_word(directory, [&](std::string_view word, bool) {
+    if (follows_its_option && word.size() == uuid_bytes && !word.contains('/'))
+      fmt::format_to(note, "root/run/libvirt/atsfs-arrivals/{}.judged", word);
+    follows_its_option = word == "-uuid";
+  });
+  struct stat status;
+  return fstatat(directory, note, &status, AT_SYMLINK_NOFOLLOW) == 0;
+}
+
 // As that process would follow it. It is empty if a volume on the way does not answer.
 std::optional<bool> leads_to(int directory, std::string_view value, uint64_t inode) {
   char path[PATH_MAX] = {};
@@ -232,6 +246,10 @@ Task<bool> Programs::starts_from_a_snapshot(Process process, uid_t user) {
     return int(!for_each_word(directory, look) || has_it);
   });
   co_return answer != 0;
+}
+
+Task<bool> Programs::is_judged_by_the_hook(Process process, uid_t user) {
+  co_return co_await ask(process.id, user, is_judged_by_the_hook_in) == 1;
 }
 
 Task<Startup> Programs::startup_of(pid_t thread, uid_t user) {

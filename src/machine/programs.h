@@ -45,6 +45,8 @@ class Programs {
   Task<bool> has_qemus_driver(Process process, uid_t user);
   // With -loadvm, which puts back its files, but no socket's disk. If in doubt, yes.
   Task<bool> starts_from_a_snapshot(Process process, uid_t user);
+  // Whether libvirt's hook has left a note under the uuid of its command line. If in doubt, no.
+  Task<bool> is_judged_by_the_hook(Process process, uid_t user);
   Task<Startup> startup_of(pid_t thread, uid_t user);
   // `is_its_path` is asked about each path, from each of its slashes on, and must not allocate. The
   // answer is empty if the command line cannot be read.

@@ -1,6 +1,7 @@
 """The ticket of a guest without libvirt also says how the files stood that it only read on that volume."""
 
 import os
+import re
 import subprocess
 
 import pytest
@@ -122,7 +123,8 @@ def rename_away(lab, base):
 
 @pytest.mark.parametrize("way", [blockdev, drive])
 @pytest.mark.parametrize("locking", ["on", "off"])
-@pytest.mark.parametrize("event, reason", [(change, "/base, which has changed"), (rename_away, "/old, which its new")])
+@pytest.mark.parametrize("event, reason", [(change, "/base, which has changed"),
+                                           (rename_away, '/old, which its new|/base": its guest comes from elsewhere')])
 def test_a_base_is_judged_again_as_its_guest_starts(cast, way, locking, event, reason):
     lab = cast.lab(hosts=1)
     base, top = chain(lab)
@@ -136,10 +138,11 @@ def test_a_base_is_judged_again_as_its_guest_starts(cast, way, locking, event, r
     assert guest.status() == "ended" or settled(guest).status() != "running"
     guest.qmp("cont")
     assert guest.status() != "running"
-    wait_until(lambda: reason in lab.hosts[0].log_text(), "the reason in the log", 120)
+    wait_until(lambda: re.search(reason, lab.hosts[0].log_text()), "the reason in the log", 120)
     guest.kill()
     lab.wait_for_release(top.name)
     vouch(lab, top, "--ticket", ticket[:16])
+    vouch(lab, base)
     assert restore(cast, disk, saved).writes("B", MiB)
 
 

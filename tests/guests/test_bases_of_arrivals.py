@@ -2,7 +2,7 @@
 
 import pytest
 from bare_qemu import blockdev
-from cast import create
+from cast import create, vouch
 from machines import VHOST
 from test_quick_migrations import LATE_ACTIVATION
 from test_socket_tickets import verdict_on
@@ -39,6 +39,7 @@ def test_a_write_beneath_an_overlay_elsewhere_is_noticed(cast, tmp_path, locking
             for word in blockdev(tmp_path / "top", "qcow2", locking, backing)]
     source = cast.qemu(disk)
     saved = save(source, lab.directory / "saved")
+    vouch(lab, home.mount / "base", "--ticket", lab.atsfs("ticket", home.mount / "base").stdout.strip())
     source.quit()
     guest = cast.target(disk, "-S")
     assert not guest.qmp("migrate-set-capabilities", capabilities=LATE_ACTIVATION)

@@ -10,7 +10,6 @@ from test_libvirt_tickets import change_image, make_site
 from test_tickets import save, settled
 from test_what_guests_keep import is_refused, write_to
 
-from known_issues import expect, known_issue
 from mounted import MiB, run
 from processes import wait_until
 
@@ -96,13 +95,37 @@ def test_so_is_one_whose_overlay_is_on_the_same_volume(make_site):
     assert f"{site.volume}/disk: it has changed since" in host.attempt("restore", saved).stderr
 
 
+def test_so_is_one_that_only_reads_a_disk(make_site):
+    site = make_site()
+    (first, second), saved = site.hosts, site.scratch / "saved"
+    first.virsh("create", site.file_with(site.xml(first).read_text().replace("</disk>", "<readonly/></disk>")))
+    wait_until_its_base_is_marked(first)
+    assert not site.migrate(first, second, *TUNNEL)
+    second.virsh("save", "vm", saved)
+    second.virsh("restore", saved)
+    second.virsh("save", "vm", saved)
+    change_once_free(site)
+    assert "has changed since" in second.attempt("restore", saved).stderr
+
+
+def test_a_save_that_has_no_mark_does_not_come_onto_a_base(make_site):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    start_on_an_overlay(site, host)
+    host.virsh("save", "vm", saved)
+    xml = re.sub(r"<atsfs:hosts.*?</atsfs:hosts>", "", host.virsh("save-image-dumpxml", saved), flags=re.DOTALL)
+    host.virsh("save-image-define", saved, site.file_with(xml))
+    assert "brings nothing that says how it stood" in host.attempt("restore", saved).stderr
+    site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
+    host.virsh("restore", saved)
+
+
 def change_once_free(site):
     command = ["qemu-io", "-c", "write 2M 4k", site.lab.hosts[-1].mount / "disk"]
     wait_until(lambda: subprocess.run(command).returncode == 0, "the end of its readers", 120)
     site.lab.wait_for_release("disk")
 
 
-@known_issue("without libvirt's hook, nothing that a guest brings says how a file that it only reads stood")
 def test_a_bare_guest_is_not_restored_onto_a_changed_base(cast, tmp_path):
     lab = cast.lab(hosts=1)
     base = lab.hosts[0].mount / "base"
@@ -118,4 +141,4 @@ def test_a_bare_guest_is_not_restored_onto_a_changed_base(cast, tmp_path):
     guest = cast.target(disk)
     guest.qmp("migrate-incoming", uri=f"exec:cat {saved}")
     settled(guest)
-    expect(guest.status() != "running", "its old memory runs on the newer base")
+    assert guest.status() != "running"

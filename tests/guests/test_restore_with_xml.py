@@ -2,13 +2,13 @@
 
 import os
 import re
+import shutil
 from xml.etree import ElementTree
 
 import pytest
 from test_libvirt_tickets import make_site
 
 from mounted import MiB
-from processes import wait_until
 
 __all__ = ["make_site"]
 STAMP = 76  # its place in the header
@@ -40,14 +40,6 @@ def test_a_restore_goes_by_the_tickets_in_its_save(make_site, options):
     saved, present = save(site, host, *options)
     assert host.attempt("restore", saved, "--xml", present, *options).returncode != 0
     assert "has changed since" in (host.own / "log").read_text()  # virsh may tell only of its helper's end
-
-
-def padding_in(xml):
-    return re.search('padding="( *)"', xml)[1]
-
-
-def wait_until_measured(host):
-    wait_until(lambda: re.search(r'length="\d', host.virsh("dumpxml", "vm")), "the length in its mark", 120)
 
 
 def remove_stamp(saved):
@@ -102,13 +94,26 @@ def test_an_old_save_is_refused_although_its_xml_was_replaced_by_a_later_guests(
     site = make_site(hosts=1)
     host, = site.hosts
     saved, present = save(site, host)
-    while padding_in(present.read_text()) == padding_in(host.virsh("save-image-dumpxml", saved)):
-        saved, present = save(site, host)  # one pair of tickets in 4,096 is known to pass
     remove_stamp(saved)
     host.virsh("save-image-define", saved, present)
-    assert "XML has been replaced" in host.attempt("restore", saved).stderr
+    make_room_as_if_it_were_the_first_xml(short := shutil.copy(saved, site.scratch / "short"))
+    assert "has no stamp" in host.attempt("restore", short).stderr
+    assert host.attempt("restore", saved).returncode
     site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
     host.virsh("restore", saved)
+
+
+def test_the_memory_of_a_snapshot_is_stamped_too(make_site):
+    site = make_site(hosts=1)
+    (host,), memory = site.hosts, site.scratch / "memory"
+    site.start(host)
+    host.virsh("snapshot-create-as", "vm", "--no-metadata", "--memspec", f"file={memory}",
+               "--diskspec", f"vda,file={site.volume}/top")
+    site.wait_until_marked(host, "top")
+    assert memory.read_bytes()[STAMP:STAMP + 4] == b"atsf"
+    host.virsh("destroy", "vm")
+    host.virsh("restore", memory)
+    site.write(host, "B")
 
 
 def test_with_a_generation_id_libvirt_itself_refuses_a_later_guests_xml(make_site):
@@ -130,7 +135,6 @@ def test_a_save_whose_own_xml_was_edited_is_restored(make_site, is_managed):
     host.virsh("define", site.xml(host))
     host.virsh("start", "vm")
     site.wait_until_marked(host)
-    wait_until_measured(host)
     host.virsh(*["managedsave", "vm"] if is_managed else ["save", "vm", saved])
     for title in ("a first edit", "2nd"):
         xml = re.sub("</uuid>(.*</title>)?", f"</uuid><title>{title}</title>", host.virsh(f"{kind}-dumpxml", what),
@@ -145,12 +149,11 @@ def test_an_xml_of_an_earlier_version_is_not_taken_for_the_saves_own(make_site):
     host, = site.hosts
     saved, present = save(site, host)
     remove_stamp(saved)
-    host.virsh("save-image-define", saved, site.file_with(re.sub(' (padding|length)="[^"]*"', "", present.read_text())))
+    host.virsh("save-image-define", saved, site.file_with(present.read_text().replace(' stamped="yes"', "")))
     assert "XML has been replaced" in host.attempt("restore", saved).stderr
 
 
-@pytest.mark.parametrize("is_stamped", [True, False])
-def test_a_save_with_many_devices_is_restored_after_an_editor_has_changed_its_prefixes(make_site, is_stamped):
+def test_a_save_with_many_devices_is_restored_after_an_editor_has_changed_its_prefixes(make_site):
     site = make_site(hosts=1)
     (host,), saved = site.hosts, site.scratch / "saved"
     devices = """<memballoon model='virtio'/><serial type='pty'/><channel type='unix'>
@@ -158,10 +161,7 @@ def test_a_save_with_many_devices_is_restored_after_an_editor_has_changed_its_pr
     host.virsh("create", site.file_with(site.xml(host).read_text().replace("<memballoon model='none'/>", devices)))
     site.wait_until_marked(host)
     host.virsh("setmem", "vm", "9M", "--live")
-    wait_until_measured(host)
     host.virsh("save", "vm", saved)
-    if not is_stamped:
-        remove_stamp(saved)
     domain = ElementTree.fromstring(host.virsh("save-image-dumpxml", saved))
     ElementTree.SubElement(domain, "title").text = "edited"
     host.virsh("save-image-define", saved, site.file_with(ElementTree.tostring(domain, "unicode")))

@@ -19,12 +19,12 @@ RAW, SPARSE = 0, 6
 FIND = """import sys, json
 from atsfs_hook.saves import find_save
 save = find_save(sys.argv[1])
-print(json.dumps([save.mark and save.mark.tickets, save.is_anothers]))"""
+print(json.dumps([save.mark and save.mark.tickets, bool(save.doubt)]))"""
 
 
-def write_save(path, domain, ticket, kind, cookie=b"", grown_by=0):
+def write_save(path, domain, ticket, kind, cookie=b"", grown_by=0, more=""):
     xml = (f"<domain><uuid>{domain}</uuid><metadata><hosts xmlns='urn:atsfs:libvirt:hosts' "
-           f"tickets='{json.dumps({'vda': ticket})}'/></metadata></domain>\n").encode() + b"\0"
+           f"tickets='{json.dumps({'vda': ticket})}' {more}/></metadata></domain>\n").encode() + b"\0"
     length = len(xml) + len(cookie) + 64 * 1024 - grown_by
     header = struct.pack("=16s5I56x", b"LibvirtQemudSave", 2, length, 1, kind, len(xml) if cookie else 0)
     path.write_bytes(header + (xml + cookie).ljust(length, b"\0") + b"QEVM")
@@ -41,6 +41,12 @@ def test_a_sparse_save_is_found_and_judged(tmp_path, cookie, grown_by):
     domain = str(uuid.uuid4())
     with write_save(tmp_path / "save", domain, "ours", SPARSE, cookie, grown_by).open("rb"):
         assert find(domain) == [{"vda": "ours"}, grown_by > 0]
+
+
+def test_only_an_earlier_versions_mark_counts_without_a_stamp(tmp_path):
+    domain = str(uuid.uuid4())
+    with write_save(tmp_path / "save", domain, "ours", RAW, more="stamped='yes'").open("rb"):
+        assert find(domain) == [{"vda": "ours"}, True]
 
 
 def test_a_sparse_save_does_not_get_the_tickets_of_another_that_is_open(tmp_path):

@@ -77,7 +77,7 @@ class Site:
 class Vm:
     def __init__(self, node, vmid=100, disk=None):
         self.node, self.id, self.qemu = node, vmid, None
-        self.format = "raw"
+        self.format, self.options = "raw", ""
         self.disk = disk or node.allocate(vmid)
         self.config = {"scsi0": f"vms:{self.disk},size=1G"}
         node.site.vms.append(self)
@@ -101,7 +101,7 @@ class Vm:
         return options["filename"], *more
 
     def launch(self, node, *arguments, source=None):
-        disk = blockdev(self.prepare(node, source=source)[0], self.format, locking="off")
+        disk = blockdev(self.prepare(node, source=source)[0], self.format, "off", self.options)
         return node.site.cast.qemu(disk, "-qmp", f"unix:{self.monitor(node)},server=on,wait=off", *arguments)
 
     def start(self, node, *arguments):

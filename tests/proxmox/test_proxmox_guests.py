@@ -1,5 +1,7 @@
 """Guests that the plug-in starts, moves and brings back."""
 
+import os
+
 import pytest
 from bare_qemu import blockdev
 from cast import fence
@@ -134,6 +136,67 @@ def test_a_hibernated_guest_does_not_wake_on_a_changed_backing_file(cast, hibern
     wait_until(lambda: not is_refused(write_to, base), "its end", PATIENCE_SECONDS)
     with pytest.raises(Refused, match="which has changed since"):
         vm.start(node, *LOADSTATE)
+
+
+def vm_on_an_overlay(node):
+    base, vm = node.image(node.allocate(100)), Vm(node, disk=node.allocate(100, format="qcow2"))
+    run("qemu-img", "rebase", "-u", "-b", base, "-F", "raw", node.image(vm.disk))
+    vm.format = "qcow2"
+    assert vm.start(node).writes("A", MiB)
+    return base, vm
+
+
+def write_once_free(base):
+    wait_until(lambda: not is_refused(write_to, base), "its end", PATIENCE_SECONDS)
+
+
+def test_nor_on_one_that_changed_before_the_plug_in_heard_of_its_end(cast):
+    node = Site(cast, hosts=1).nodes[0]
+    base, vm = vm_on_an_overlay(node)
+    vm.config |= {"lock": "suspended", "vmstate": "local:100/vm-100-state-suspend.raw"}
+    vm.qemu.quit()
+    write_once_free(base)
+    vm.deactivate(node)
+    with pytest.raises(Refused, match="which has changed since"):
+        vm.start(node, *LOADSTATE)
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_snapshots_memory_comes_back_until_the_backing_file_changes(cast, is_written):
+    node = Site(cast, hosts=1).nodes[0]
+    base, vm = vm_on_an_overlay(node)
+    vm.snapshot("one")
+    vm.stop()
+    if is_written:
+        write_once_free(base)
+    assert vm.start(node).writes("B", MiB)
+    vm.roll_back("one")
+    assert (vm.start(node, *LOADSTATE).status() == "ended") == is_written
+    vm.qemu.kill()
+    node.call("volume_snapshot_delete", vm.disk, "one")
+    assert not [name for name in os.listxattr(node.image(vm.disk)) if name.endswith(".one")]
+
+
+@pytest.mark.parametrize("kind", ["read-only disk", "ISO"])
+def test_a_guest_that_only_reads_the_storage_needs_nothing_added_by_hand(cast, kind):
+    site = Site(cast)
+    here, there = site.nodes
+    vm = Vm(here)
+    if kind == "ISO":
+        (here.host.mount / "template/iso").mkdir(parents=True, exist_ok=True)
+        (image := here.host.mount / "template/iso/a.iso").write_bytes(bytes(MiB))
+        site.lab.wait_for_release("template/iso/a.iso")
+        vm.disk = "iso/a.iso"
+    else:
+        image = here.image(vm.disk)
+    vm.config, vm.options = {"scsi0": f"vms:{vm.disk},ro=1"}, ",read-only=on"
+    vm.start(here)
+    assert vm.migrate(there).reads("\0", 4096)
+    vm.hibernate_to_other_storage()
+    assert vm.start(here, *LOADSTATE).reads("\0", 4096)
+    vm.stop()
+    write_once_free(image)
+    assert (vm.start(here, *LOADSTATE).status() == "ended") == (kind != "ISO")
 
 
 def test_a_rollback_does_not_vouch_for_hibernated_memory(cast):

@@ -9,11 +9,12 @@ from urllib.parse import urlsplit
 
 import pytest
 from lab_host import RESTART
-from separate_machine import NAME
+from separate_machine import NAME, Machine
 from test_taking_a_name import Story
 from test_unrecorded_sessions import format_again
 
 from processes import program, wait_until
+from san import San
 
 ARRAYS = ["nexus", "name", "port", "initiator"]
 
@@ -109,7 +110,7 @@ def ports_names_in(refusal):
 def test_nor_where_the_array_admits_only_that_name(make_story, command):
     story = make_story("initiator")
     peer = NAME.format("kvm9")
-    admit_only(story, peer, NAME.format("kvm1:observer:observer"))
+    admit_only(story, peer, f"{peer}:observer", f"{peer}:observer:at-2aceaf13", NAME.format("kvm1:observer:observer"))
     older = story.machine("kvm1", "kvm1:observer", story.urls[:1])
     older.options += ["--workers", "0", "--sessions", "1", "--no-old-writes"]
     story.queue_writes_of(older)
@@ -151,12 +152,12 @@ def test_that_refusal_has_two_ways_on(make_story, way):
     assert host.mounts()
 
 
-def test_a_machine_that_has_tested_the_array_as_it_formatted_needs_neither(make_story, tmp_path):
-    story = make_story("nexus")
-    admit_only(story)
-    host = story.owner()
-    subprocess.run([host.program, "format", story.urls[0], "--force", "--skip-qualify", "--initiator-name",
-                    NAME.format("kvm1")], check=True)
+def test_a_machine_that_has_tested_the_array_as_it_formatted_needs_neither(cast, tmp_path):
+    name = NAME.format("kvm1")
+    san = cast.enter_context(San(tmp_path / "san", size="2G", arguments=[f"--admit={name}", f"--admit={name}:observer"]))
+    host = Machine("kvm1", san.urls[0], tmp_path / "kvm1", "kvm1")
+    cast.callback(host.remove)
+    subprocess.run([host.program, "format", host.url, "--skip-qualify", "--initiator-name", name], check=True)
     assert host.mounts()
 
 
@@ -204,7 +205,11 @@ def test_only_an_array_with_one_key_for_a_name_must_admit_another(make_story, ar
     story, name = make_story(array), NAME.format("kvm1")
     story.san.options += [f"--admit={name}", f"--admit={name}:observer"]
     story.san.restart()
-    command = [story.owner().program, "format", story.urls[0], "--force", "--skip-qualify", "--initiator-name", name]
+    machine = story.owner(story.urls[:1])
+    machine.options += ["--sessions", "1"]
+    assert machine.mounts_once_vouched_for()
+    machine.stop()
+    command = [machine.program, "format", story.urls[0], "--force", "--skip-qualify", "--initiator-name", name]
     done = subprocess.run(command, stderr=subprocess.PIPE, text=True, check=False)
     assert (done.returncode != 0) == (array == "initiator"), done.stderr
     if array == "initiator":

@@ -19,11 +19,11 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from . import definitions
-from .bases import ANOTHERS_XML, UNPROVEN, objection_to_bases
+from .bases import UNPROVEN, objection_to_bases
 from .commands import can_migrate, complaint_of
-from .domains import MARK_NAMESPACE, Mark, Process, written_images
+from .domains import MARK_NAMESPACE, Mark, Process, socket_images, written_images
 from .reverts import objection_to_revert
-from .saves import Save, find_save
+from .saves import UNSTAMPED, Save, find_save
 from .tpms import has_a_passing_state, with_lasting_state
 
 NOTES = Path("/run/libvirt/atsfs-arrivals")
@@ -95,9 +95,12 @@ def announce(event: str, xml: bytes) -> None:
     """For `migrate` and `restore`. It prints the XML with this host in its mark, so that the domain
     can move on as soon as it has arrived."""
     domain = ElementTree.fromstring(xml)
-    brought, is_anothers, _ = find_save(domain.findtext("uuid")) if event == "restore" else Save(Mark.of(domain))
-    if brought and is_anothers:
-        brought = Mark(volumes=brought.volumes, bases=dict.fromkeys(brought.bases, UNPROVEN))
+    brought, doubt, _ = find_save(domain.findtext("uuid")) if event == "restore" else Save(Mark.of(domain))
+    if brought and doubt:
+        # No daemon hears of a save that has only sockets. Such a guest has its tickets in its memory.
+        on_sockets = [disk for disk, image in written_images(domain).items() if image in socket_images(domain)]
+        tickets = {disk: ticket for disk, ticket in brought.tickets.items() if disk in on_sockets and doubt == UNSTAMPED}
+        brought = Mark(volumes=brought.volumes, tickets=tickets, bases=dict.fromkeys(brought.bases, UNPROVEN))
     if brought:
         mark = Mark(bases=brought.bases)
         for disk, image in written_images(domain).items():
@@ -105,8 +108,7 @@ def announce(event: str, xml: bytes) -> None:
             if has_a_passing_state(domain, answer):
                 xml = with_lasting_state(xml)
         xml = with_mark(xml, mark)
-    sys.stdout.buffer.write(leave_a_new_note(xml, event=event, mark=brought and dataclasses.asdict(brought),
-                                             is_anothers=is_anothers))
+    sys.stdout.buffer.write(leave_a_new_note(xml, event=event, mark=brought and dataclasses.asdict(brought), doubt=doubt))
 
 
 def vouch(event: str, mark: Mark | None, disk: str, image: str, answer: dict) -> str:
@@ -151,6 +153,11 @@ def outdate_claims(domain: Element, answer: dict) -> None:
         definitions.outdate_former_users(answer["mountpoint"], answer["host"], domain, (definitions.STARTING,))
 
 
+def note_of_judgement(domain: Element) -> str:
+    """While it exists, the daemons leave this domain's backing files to check_started()."""
+    return f"{domain.findtext('uuid')}.judged"
+
+
 def prepare(name: str, domain: Element) -> None:
     if "objection" in take_note(name):  # libvirtd died after a `prepare`, whose tickets would pass for an operator's
         withdraw(domain)
@@ -178,10 +185,13 @@ def prepare(name: str, domain: Element) -> None:
         if objection := vouch(note["event"], note["mark"] and Mark(**note["mark"]), disk, image, answer):
             may_be_a_boot = note["event"] == "migrate" and answer["volume"] and not answer["can_migrate"]
             if not may_be_a_boot:
-                sys.exit(f"{ANOTHERS_XML}. {objection}" if note.get("is_anothers") else objection)
+                sys.exit(f"{note['doubt']}. {objection}" if note.get("doubt") else objection)
             leave_note(name, objection=objection)
-    if note.get("mark"):
+        elif note.get("doubt") and answer["volume"] and not answer["vouched_for"]:
+            complaint_of("handoff", image, "--here", "--cancel")  # so that only the ticket in its memory counts
+    if note.get("mark") or note.get("event") == "restore":
         leave_note(name, **take_note(name), mark=note["mark"], is_restored=note["event"] == "restore")
+    leave_note(note_of_judgement(domain))
 
 
 def check_started(name: str, xml: bytes, process: Process | None) -> None:
@@ -190,7 +200,7 @@ def check_started(name: str, xml: bytes, process: Process | None) -> None:
     note = take_note(name)
     objection = note.get("objection")
     if process and not objection and "mark" in note:
-        objection = objection_to_bases(ElementTree.fromstring(xml), Mark(**note["mark"]), process,
+        objection = objection_to_bases(ElementTree.fromstring(xml), note["mark"] and Mark(**note["mark"]), process,
                                        note.get("is_restored", False))
     if process and note.get("unchecked"):
         objection = objection_to_revert(name, process, note["unchecked"])

@@ -7,14 +7,24 @@ one vouches for the bases there. Nothing keeps writers off those of a saved gues
 from xml.etree.ElementTree import Element
 
 from .commands import ask_about_image, can_migrate
-from .domains import Mark, Process, path_of, written_images
+from .domains import EXPORTS, Mark, Process, path_of, written_images
 
 UNTOLD, LOST, UNPROVEN = "", "lost", "unproven"
-ANOTHERS_XML = "this save's XML has been replaced, and does not show that it came from 'virsh save-image-dumpxml'"
+
+
+def read_only_disks(domain: Element) -> list[str]:
+    """Not its CD-ROMs, which may be made anew."""
+    exports = list(domain.iterfind(f"{EXPORTS}[@image]"))
+    image_behind = {each.attrib["file"]: each.attrib["image"] for each in exports if each.get("file")}
+    paths = filter(None, map(path_of, domain.iterfind("devices/disk[@device='disk'][readonly]/source")))
+    return [*(image_behind.get(path, path) for path in paths),
+            *(each.attrib["image"] for each in exports if each.get("socket") and each.get("read-only") == "yes")]
 
 
 def backing_files(domain: Element) -> list[str]:
-    return list(dict.fromkeys(filter(None, map(path_of, domain.iterfind("devices/disk//backingStore/source")))))
+    """A disk that it only reads counts as one."""
+    paths = filter(None, map(path_of, domain.iterfind("devices/disk//backingStore/source")))
+    return list(dict.fromkeys([*paths, *read_only_disks(domain)]))
 
 
 def key_of(answer: dict) -> str:
@@ -28,7 +38,9 @@ def as_seen_by(guest: dict, earlier: str | None) -> str:
     return earlier or (LOST if guest.get("is_stopped") else UNTOLD)
 
 
-def objection_to(path: str, answer: dict, mark: Mark) -> str:
+def objection_to(path: str, answer: dict, mark: Mark | None) -> str:
+    if not mark:
+        return f"{path}: this guest brings nothing that says how it stood"
     volumes = {*mark.volumes.values(), *(key.partition(":")[0] for key in mark.bases)}
     seen = mark.bases.get(key_of(answer))
     if seen == UNTOLD or answer["volume"] not in volumes:  # then it is a copy
@@ -36,7 +48,7 @@ def objection_to(path: str, answer: dict, mark: Mark) -> str:
     if seen is None:
         return f"{path}: the domain's XML does not say that this is its guest's backing file. Try again"
     if seen == UNPROVEN:
-        return f"{path}: {ANOTHERS_XML}"
+        return f"{path}: this save's XML has been replaced, or it has no stamp, so nothing shows how that file stood"
     present = ask_about_image(answer, "last_ticket")
     if not present:
         return f"{path}: the daemon cannot say who wrote it last. Try again"
@@ -45,11 +57,14 @@ def objection_to(path: str, answer: dict, mark: Mark) -> str:
     return "" if seen == str(present.get("written_in", seen)) else f"{path}: it has changed since this guest had it"
 
 
-def objection_to_bases(domain: Element, mark: Mark, process: Process, is_restored: bool) -> str:
+def objection_to_bases(domain: Element, mark: Mark | None, process: Process, is_restored: bool) -> str:
     """libvirt names the bases that it has found by itself only once QEMU has started."""
     if not (paths := backing_files(domain)):
         return ""
-    vouched_for = {can_migrate(image)["volume"] for image in written_images(domain).values() if not is_restored}
+    vouched_for = {can_migrate(image)["volume"] for image in written_images(domain).values()
+                   if not (is_restored and mark)}
+    if mark and not mark.needs_a_stamp:  # an earlier version's lists no such disk
+        paths = [path for path in paths if path not in read_only_disks(domain)]
     for path in paths:
         answer = can_migrate(path, "--from-any")
         if answer["volume"] is None:

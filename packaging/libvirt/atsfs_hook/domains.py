@@ -17,7 +17,6 @@ MARK_NAMESPACE = "urn:atsfs:libvirt:hosts"
 RESTART = "metadata/{urn:atsfs:libvirt:restart}restart"
 VIRSH = ["virsh", "--connect", "qemu:///system"]
 RUNNING = Path("/run/libvirt/qemu")
-PADDINGS = 4096
 
 
 @dataclass
@@ -30,7 +29,7 @@ class Mark:
     volumes: dict[str, str] = field(default_factory=dict)
     tickets: dict[str, str] = field(default_factory=dict)
     bases: dict[str, str] = field(default_factory=dict)  # see bases.py
-    length: int | None = None  # of the rest of the XML: see saves.py
+    needs_a_stamp: bool = True  # an earlier version's does not: see saves.py
 
     @staticmethod
     def of(domain: Element) -> "Mark | None":
@@ -39,7 +38,7 @@ class Mark:
             return None
         texts = element.text, *map(element.get, ("volumes", "tickets", "bases"))
         hosts, volumes, tickets, bases = (json.loads(text or "{}") for text in texts)
-        return Mark(hosts, volumes, tickets, bases, json.loads(element.get("length", "null")))
+        return Mark(hosts, volumes, tickets, bases, "stamped" in element.attrib)
 
     def add(self, disk: str, answer: dict, ticket: str | None) -> None:
         """`answer` is can_migrate()'s. A disk that is out of reach stays out, and so cannot arrive."""
@@ -55,10 +54,7 @@ class Mark:
         return hashlib.sha256(json.dumps([self.tickets, self.bases], sort_keys=True).encode()).digest()
 
     def attributes(self) -> dict[str, str]:
-        """The padding gives a save's length a part in what its mark vouches for: see saves.py."""
-        padding = int.from_bytes(self.digest(), "big") % PADDINGS if self.tickets or self.bases else 0
-        return {**{name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases", "length")},
-                "padding": " " * padding}
+        return {**{name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases")}, "stamped": "yes"}
 
     def text(self) -> str:
         return json.dumps(self.hosts)
@@ -108,6 +104,10 @@ def written_images(domain: Element) -> dict[str, str]:
         if export.get("read-only") != "yes":
             images[disk_at.get(export.get("socket"), export.attrib["image"])] = export.attrib["image"]
     return images
+
+
+def socket_images(domain: Element) -> set[str]:
+    return {export.attrib["image"] for export in domain.iterfind(f"{EXPORTS}[@socket][@image]")}
 
 
 def shared_disks(domain: Element) -> set[str | None]:

@@ -22,7 +22,7 @@ from .domains import (MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, is_arriving
                       used_images, written_images)
 from .evidence import Evidence, Use, stamp_of, this_boot
 from .mounts import mounted_volumes
-from .saves import length_of_mark
+from .saves import stamp_new_save
 
 LABEL = "trusted.atsfs.domain"
 TICK_SECONDS = 0.1
@@ -95,7 +95,7 @@ class Run:
         self.places: set[Place] = set()  # where it may have an XML
         self.kept: dict[Place, tuple[bytes, int]] = {}  # what was written, and its inode
         self.given: dict[Place, int] = {}  # the inodes of the daemons' notes that are older than self.xml
-        self.length: int | None = None  # of that XML without its mark: see saves.py
+        self.stamped_for: int | None = None  # the time of the daemon's last note that has led to a save
         self.pauses: dict[Place, tuple[bool, int | None]] = {}  # what was noted, and on which inode
         self.swept: set[Place] = set()  # where no other host has the XML any more
         self.arrived: set[str] = set()  # the disks whose tickets note_arrival() has looked at
@@ -118,8 +118,7 @@ class Run:
             write_list(self.process, self.answers.values())
         self.on_volumes |= {image for image, answer in self.answers.items() if answer["volume"]}
         self.note_disks(images)
-        self.length = self.length or (Mark.of(domain) or Mark()).length
-        mark, held, uses = Mark(bases=self.bases_as_seen(domain), length=self.length), set(), {}
+        mark, held, uses = Mark(bases=self.bases_as_seen(domain)), set(), {}
         for disk, image in images.items():
             guest, answer = self.guest_on(image), self.answers[image]
             mark.add(disk, answer, guest.get("ticket"))
@@ -136,6 +135,7 @@ class Run:
                 held.add((answer["mountpoint"], answer["host"]))
         self.job_files = [each.attrib["file"] for jobs in ("backups", "blockjobs", "domain/devices/disk/mirror")
                           for each in status.iterfind(f"{jobs}//*[@file]")]
+        self.stamp_snapshot(domain)
         if mark != Mark.of(domain):
             output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
@@ -144,6 +144,13 @@ class Run:
             self.keep_definition(domain, uses, held)
             self.label({image for image, answer in self.answers.items()
                         if (answer.get("mountpoint"), answer.get("host")) in held})
+
+    def stamp_snapshot(self, domain: Element) -> None:
+        """libvirt calls no hook for a snapshot of memory. It has finished that before the guest gets new tickets."""
+        note = list_of(self.process).with_suffix(".save")
+        with contextlib.suppress(FileNotFoundError):
+            if (noted_at := note.stat().st_mtime_ns) != self.stamped_for and stamp_new_save(note, domain.findtext("uuid")):
+                self.stamped_for = noted_at
 
     def bases_as_seen(self, domain: Element) -> dict[str, str]:
         """A base whose daemon cannot be asked stays as it was, and holds up nothing else."""
@@ -260,12 +267,6 @@ class Run:
             output_of(marking(domain, Mark.of(domain) or Mark()))
         return sorted(paths & self.process.open_files())
 
-    def dump(self, domain: Element) -> bytes:
-        """The XML that a save would have."""
-        xml = output_of(virsh(domain, "dumpxml", "--migratable", "--security-info"))
-        self.length = len(xml.rstrip()) - length_of_mark(Mark.of(ElementTree.fromstring(xml)))
-        return xml
-
     def keep_definition(self, domain: Element, uses: dict[str, Use], held: set[Place]) -> None:
         self.recheck(held)
         places, live = self.present_places(), ElementTree.tostring(domain)
@@ -277,7 +278,7 @@ class Run:
         if (places or any(answer["volume"] for answer in self.bases.values())) and not self.xml:
             self.given = self.find_given(places)
             self.open_files = self.files_beyond(domain, places)
-            xml = with_mark(self.dump(domain), None)
+            xml = with_mark(output_of(virsh(domain, "dumpxml", "--migratable", "--security-info")), None)
             if ElementTree.fromstring(xml).findtext("uuid") != domain.findtext("uuid"):
                 return  # it has ended, and virsh has taken its id for another's name
             later = read_status(self.name)

@@ -4,9 +4,9 @@
 does not name the file, but by then it has it open, or its helper for --bypass-cache has. Of a sparse
 save it has read nothing through that descriptor.
 
-`virsh save-image-define` replaces the save's own XML, and keeps its header. So a new save gets a stamp
-of its mark there, in bytes that libvirt does not use. One that has none still shows how long its first XML
-was. A mark's length follows from its tickets, so it fits no other save, but for one in 4,096.
+`virsh save-image-define` replaces the save's own XML, and keeps its header. So each save gets a stamp
+of its mark there, in bytes that libvirt does not use, and a mark counts only with its own stamp. An
+earlier version's has none. It counts if its XML is as long as the header says that the first one was.
 """
 
 import contextlib
@@ -26,18 +26,16 @@ HEADER = struct.Struct("=16s4xI52x16s")  # the magic; the length of the XML, a c
 TAG = b"atsf"
 FRESH_SECONDS = 60
 ROOM = 64 * 1024
+ANOTHERS_XML = "this save's XML has been replaced, and does not show that it came from 'virsh save-image-dumpxml'"
+UNSTAMPED = ("this save has no stamp, so nothing shows that its XML is its own. Root may have been unable to write it, "
+             "or the daemon was an earlier version's")
 LONGEST = 16 << 20  # more than libvirt allows; a guest's disk may begin with any header
 
 
 class Save(NamedTuple):
     mark: Mark | None
-    is_anothers: bool = False  # that mark was not saved with this memory
-    has_room_for_a_stamp: bool = False
-
-
-def length_of_mark(mark: Mark | None) -> int:
-    """Only of its values, since an editor may change its prefix and its quotes."""
-    return sum(map(len, (mark.text(), *mark.attributes().values()))) if mark else 0
+    doubt: str = ""  # why that mark may not have been saved with this memory
+    awaits_its_stamp: bool = False
 
 
 def files_being_read() -> Iterator[Path]:
@@ -58,15 +56,15 @@ def stamp_of(mark: Mark) -> bytes:
     return TAG + mark.digest()[:12]
 
 
-def judge(domain: Element, xml: bytes, spare_bytes: int, stamp: bytes) -> Save:
-    """With no stamp, an edited XML passes if its mark says how long the rest was. An earlier version's does not."""
+def judge(domain: Element, spare_bytes: int, stamp: bytes) -> Save:
     mark = Mark.of(domain)
-    if mark and stamp.startswith(TAG):
-        return Save(mark, stamp != stamp_of(mark))
-    if not mark or spare_bytes == ROOM:
-        return Save(mark, has_room_for_a_stamp=not any(stamp))
-    first_length = len(xml.rstrip()) + spare_bytes - ROOM
-    return Save(mark, mark.length != first_length - length_of_mark(mark))
+    if not mark:
+        return Save(None)
+    if stamp.startswith(TAG):
+        return Save(mark, "" if stamp == stamp_of(mark) else ANOTHERS_XML)
+    if spare_bytes != ROOM:
+        return Save(mark, ANOTHERS_XML)
+    return Save(mark, UNSTAMPED if mark.needs_a_stamp else "", not any(stamp))
 
 
 def save_in(path: Path, uuid: str | None) -> Save | None:
@@ -76,24 +74,32 @@ def save_in(path: Path, uuid: str | None) -> Save | None:
             used = file.read(min(length, LONGEST)).rstrip(b"\0")
             xml = used.partition(b"\0")[0]
             if (domain := ElementTree.fromstring(xml)).findtext("uuid") == uuid:
-                return judge(domain, xml, length - len(used) - 1, stamp)
+                return judge(domain, length - len(used) - 1, stamp)
     return None
 
 
-def stamp_new_save(note: Path, uuid: str | None) -> None:
-    """For `stopped`, which comes after libvirt has finished the header, and before `virsh save` returns.
-    The note is the daemon's: see src/guest/plugged_disks.h. An old file is a snapshot's, and is left alone."""
-    paths = []
+def stamp_new_save(note: Path, uuid: str | None) -> bool:
+    """The note is the daemon's: see src/guest/plugged_disks.h. Returns whether it names a finished save.
+
+    A save is stamped at `stopped`, before `virsh save` returns. A snapshot's memory is stamped by the follower, before
+    it marks the domain anew. So no later XML exists by then."""
+    paths, is_finished = [], False
     with contextlib.suppress(FileNotFoundError):
         paths = [Path(os.fsdecode(each)) for each in note.read_bytes().split(b"\0")[:-1]]
-        note.unlink()
     for path in paths:
         with contextlib.suppress(OSError):
             is_fresh = path.is_file() and path.stat().st_mtime > time.time() - FRESH_SECONDS
-            if is_fresh and (save := save_in(path, uuid)) and save.mark and save.has_room_for_a_stamp:
-                with os.fdopen(os.open(path, os.O_WRONLY | os.O_NOFOLLOW | os.O_DSYNC), "wb", buffering=0) as file:
-                    file.seek(HEADER.size - len(stamp_of(save.mark)))
-                    file.write(stamp_of(save.mark))
+            if is_fresh and (save := save_in(path, uuid)):
+                is_finished = True
+                if save.mark and save.awaits_its_stamp:
+                    write_stamp(path, save.mark)
+    return is_finished
+
+
+def write_stamp(path: Path, mark: Mark) -> None:
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_NOFOLLOW | os.O_DSYNC), "wb", buffering=0) as file:
+        file.seek(HEADER.size - len(stamp_of(mark)))
+        file.write(stamp_of(mark))
 
 
 def find_save(uuid: str | None) -> Save:

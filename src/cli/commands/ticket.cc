@@ -15,7 +15,8 @@ struct Options {
   std::string image;
   std::optional<int32_t> process;
   bool last = false, no_media = false, json = false;
-  bool just_ended = false;
+  bool before_start = false;
+  std::optional<std::string> bases;
 };
 
 // The holder comes before a guest that has stopped, and that before one that has yet to run.
@@ -55,8 +56,9 @@ Result<int> print_last(const Options& options, Json request) {
   for (int looks_left = 100; looks_left > 0; --looks_left) {
     ASSIGN(const Json answer, call_through_restarts(options.image, request));
     if (const auto ticket = field<std::string>(answer, "ticket")) {
-      const Listed which = options.just_ended ? Listed::as_of_now : Listed::only_snapshots;
-      ASSIGN(const std::string bases, list_bases(options.image, "", which));
+      ASSIGN(const std::string bases, options.bases
+                                          ? bases_beneath(options.image, *options.bases)
+                                          : list_bases(options.image, "", Listed::only_snapshots));
       return print(options, *ticket + bases, nullptr);
     }
     if (!answer.value("is_held", false))
@@ -72,8 +74,19 @@ Result<int> run(const Options& options) {
   ASSIGN(request["inode"], file_at(options.image));
   if (!image_at(options.image)) {
     ASSIGN(const ListedSnapshot snapshot, find_snapshot(options.image));
-    return print(options, to_string(ticket_of(snapshot.id.identity)), nullptr);
+    std::string bases;
+    if (options.bases) {
+      const std::string image = options.image.substr(0, options.image.rfind('@'));
+      ASSIGN(bases, bases_beneath(image, *options.bases));
+    }
+    return print(options, to_string(ticket_of(snapshot.id.identity)) + bases, nullptr);
   }
+  if (options.before_start) {
+    ASSIGN(const std::string list, list_before_a_start(options.image));
+    return print(options, list, nullptr);
+  }
+  if (options.bases && !options.last)
+    return fail(Code::invalid, "--bases needs --last, or a snapshot");
   if (options.last) return print_last(options, request);
   request["for_a_save"] = !options.process;
   request["no_media"] = options.no_media;
@@ -81,7 +94,8 @@ Result<int> run(const Options& options) {
   ASSIGN(auto guests, field<std::vector<Json>>(answer, "guests"));
   ASSIGN(const Json guest, choose_guest(std::move(guests), options));
   const int32_t process = guest.value("process", 0);
-  const Result<std::string> ticket = field<std::string>(guest, "ticket");
+  Result<std::string> ticket = field<std::string>(guest, "ticket");
+  if (!ticket) ticket = field<std::string>(guest, "reads");
   if (!ticket) {
     return fail(Code::not_found, "process {} has not held {} yet. Let its guest run first", process,
                 options.image);
@@ -100,7 +114,7 @@ Result<int> run(const Options& options) {
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("IMAGE", options->image,
-                 "An image that a guest of this host writes, or IMAGE@NAME for memory that was "
+                 "An image that a guest of this host has open, or IMAGE@NAME for memory that was "
                  "saved with that snapshot")
       ->required();
   app.add_option("--process", options->process, "That guest's QEMU, if there are several")
@@ -108,9 +122,14 @@ Action define(CLI::App& app) {
   app.add_flag("--last", options->last,
                "That of the guest that ended last. Ask at once, since another may follow it")
       ->excludes("--process");
-  app.add_flag("--just-ended", options->just_ended,
-               "That guest ended a moment ago, so cover its backing files as they stand now")
-      ->needs("--last");
+  app.add_flag("--before-start", options->before_start,
+               "How the image and its backing files stand now. That is the ticket of a guest that "
+               "boots next, if it only reads them")
+      ->excludes("--process", "--last");
+  app.add_option("--bases", options->bases,
+                 "With --last or a snapshot: what --before-start printed before that guest booted")
+      ->type_name("LIST")
+      ->excludes("--before-start");
   app.add_flag(
       "--no-media", options->no_media,
       "Leave out the files whose attribute user.atsfs.rewritable is 1, which may be made anew");

@@ -16,6 +16,7 @@ sub parse_volname($class, $volname) {
 }
 
 sub filesystem_path($class, $scfg, $volname) {
+    return ("$scfg->{path}/template/$volname", undef, 'iso') if $volname =~ m{^iso/};
     return ("$scfg->{path}/images/$volname", ($class->parse_volname($volname))[2, 0]);
 }
 

@@ -24,6 +24,7 @@ use PVE::Storage::Custom::Atsfs::Vm ();
 my $TEMPLATE_SNAPSHOT = '__base__';
 my $PROBING_SNAPSHOT = '__probe__';
 my $REWRITABLE = 'user.atsfs.rewritable';
+my $MEDIUM = 'user.atsfs.medium';
 my $SECONDS_FOR_A_RELEASE = 10;
 my $BYTES_PER_STAT_BLOCK = 512;
 
@@ -31,6 +32,8 @@ my %allocated_by_this_task;
 
 my sub is_image($volname) { return scalar $volname =~ m{^\d+/} }
 my sub is_template($volname) { return scalar $volname =~ m{^\d+/base-[^/]+$} }
+my sub is_iso($volname) { return scalar $volname =~ m{^iso/} }
+my sub may_be_an_overlay($volname) { return scalar $volname !~ /[.]raw$/ }
 my sub is_cloud_init($volname) { return scalar $volname =~ m{^\d+/vm-\d+-cloudinit[.]} }
 my sub is_saved_memory($volname) { return scalar $volname =~ m{^\d+/vm-\d+-state-} }
 
@@ -183,11 +186,15 @@ sub volume_snapshot($class, $scfg, $storeid, $volname, $snapname) {
         if PVE::Storage::Custom::Atsfs::Vm::config($vmid)->{snapshots}{$snapname}{vmstate}
         && PVE::Storage::Custom::Atsfs::Pause::is_running($vmid);
     atsfs('snapshot', 'create', scalar $class->filesystem_path($scfg, $volname, $snapname));
+    PVE::Storage::Custom::Atsfs::Tickets::note_snapshot(scalar $class->filesystem_path($scfg, $volname), $snapname)
+        if may_be_an_overlay($volname);
     return;
 }
 
 sub volume_snapshot_delete($class, $scfg, $storeid, $volname, $snapname, @) {
     atsfs('snapshot', 'delete', scalar $class->filesystem_path($scfg, $volname, $snapname));
+    PVE::Storage::Custom::Atsfs::Tickets::forget_snapshot(scalar $class->filesystem_path($scfg, $volname), $snapname)
+        if may_be_an_overlay($volname);
     return;
 }
 
@@ -289,9 +296,15 @@ my sub prepare_start($storeid, $volname, $vmid, $image) {
     print {*STDERR} "WARNING: a stall of the array would freeze this whole VM: give $drive aio=threads, or iothread=1 on a VirtIO "
         . "disk or with virtio-scsi-single\n" if $drive && $writer eq 'qemu';
 
+    my $is_boot = !$source && !$config->{vmstate};
+    PVE::Storage::Custom::Atsfs::Tickets::note_boot($image)
+        if $is_boot && ($writer eq 'nobody' || may_be_an_overlay($volname));
+
     if ($source && $is_new) {
         PVE::Storage::Custom::Atsfs::Tickets::admit_to_new_disk($image);
-    } elsif ($source && $writer ne 'nobody') {
+    } elsif ($writer eq 'nobody') {
+        PVE::Storage::Custom::Atsfs::Tickets::admit_to_read($image);
+    } elsif ($source) {
         PVE::Storage::Custom::Atsfs::Tickets::admit_from_node($image, $source);
     } elsif ($writer eq 'qemu') {
         PVE::Storage::Custom::Atsfs::Tickets::admit_without_migration($image, $config->{vmstate});
@@ -303,8 +316,9 @@ my sub prepare_start($storeid, $volname, $vmid, $image) {
 # A guest that runs already, and has no export of a disk, has not been using it.
 my sub prepare_hot_plug($storeid, $vmid, $image) {
     return if !PVE::Storage::Custom::Atsfs::Vm::process($vmid);
-    my $is_new = PVE::Storage::Custom::Atsfs::Exports::begin($storeid, $image);
-    PVE::Storage::Custom::Atsfs::Tickets::admit_to_new_disk($image) if $is_new;
+    return if !PVE::Storage::Custom::Atsfs::Exports::begin($storeid, $image);
+    PVE::Storage::Custom::Atsfs::Tickets::note_boot($image);
+    PVE::Storage::Custom::Atsfs::Tickets::admit_to_new_disk($image);
     return;
 }
 
@@ -336,6 +350,12 @@ my sub finish_hibernation($storeid, $volname, $vmid, $image) {
     return;
 }
 
+# A guest that brings memory needs no ticket for it then. One that boots needs none anyway.
+my sub declare_medium($file) {
+    eval { set_attribute($file, $MEDIUM, 1) if !attribute($file, $MEDIUM); 1 } or print {*STDERR} $@;
+    return;
+}
+
 sub activate_volume($class, $storeid, $scfg, $volname, $snapname = undef, $cache = undef, $hints = undef) {
     $class->SUPER::activate_volume($storeid, $scfg, $volname, $snapname, $cache, $hints);
     return if $snapname;
@@ -346,7 +366,10 @@ sub activate_volume($class, $storeid, $scfg, $volname, $snapname = undef, $cache
         $is_start ? prepare_start($storeid, $volname, $vmid, $image) : prepare_hot_plug($storeid, $vmid, $image);
     } elsif (is_cloud_init($volname)) {
         set_attribute($image, $REWRITABLE, 1) if !attribute($image, $REWRITABLE);
+    } elsif (is_iso($volname)) {
+        declare_medium($image);
     } elsif (is_saved_memory($volname)) {
+        declare_medium($image);
         my $config = PVE::Storage::Custom::Atsfs::Vm::config($vmid);
         my $lock = $config->{lock} // q{};
         prepare_hibernation($vmid, $config) if $lock eq 'suspending';

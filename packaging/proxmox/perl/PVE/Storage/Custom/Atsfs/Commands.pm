@@ -7,7 +7,7 @@ use Exporter qw(import);
 use JSON qw(decode_json);
 use PVE::Tools ();
 
-our @EXPORT_OK = qw(atsfs attribute files_below set_attribute);
+our @EXPORT_OK = qw(atsfs attribute files_below remove_attribute set_attribute);
 
 my sub run(@command) {
     my (@output, @errors);
@@ -44,6 +44,11 @@ sub attribute($file, $name) {
 
 sub set_attribute($file, $name, $value) {
     output_of('setfattr', '--name', $name, '--value', $value, $file);
+    return;
+}
+
+sub remove_attribute($file, $name) {
+    output_of('setfattr', '--remove', $name, $file);
     return;
 }
 

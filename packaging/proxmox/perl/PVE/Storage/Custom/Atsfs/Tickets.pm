@@ -6,10 +6,45 @@ use v5.36;
 
 use JSON qw(decode_json);
 
-use PVE::Storage::Custom::Atsfs::Commands qw(atsfs attribute set_attribute);
+use PVE::Storage::Custom::Atsfs::Commands qw(atsfs attribute remove_attribute set_attribute);
 
 # "snapshot NAME" after a rollback, or "ticket TICKET STATE_VOLUME" after a hibernation.
 my $NOTE = 'user.proxmox.ticket';
+# How a disk and its backing files stood before its guest booted. A snapshot's name may follow.
+my $STOOD = 'user.proxmox.stood';
+
+my sub bases_option($image, $attribute) {
+    my $list = attribute($image, $attribute) // q{};
+    return $list =~ /.[+]/ ? ('--bases', $list) : ();
+}
+
+# A failure only refuses that guest's memory later.
+sub note_boot($image) {
+    eval { set_attribute($image, $STOOD, atsfs('ticket', $image, '--before-start')); 1 } or print {*STDERR} $@;
+    return;
+}
+
+# The tickets of the guest's other disks may cover this one, so the daemon is left to refuse it.
+sub admit_to_read($image) {
+    my $list = attribute($image, $STOOD) or return;
+    eval { atsfs('handoff', $image, '--here', '--ticket', $list); 1 } or print {*STDERR} $@;
+    return;
+}
+
+sub note_snapshot($image, $snapname) {
+    my (undef, $list) = bases_option($image, $STOOD) or return;
+    set_attribute($image, "$STOOD.$snapname", $list);
+    return;
+}
+
+sub forget_snapshot($image, $snapname) {
+    remove_attribute($image, "$STOOD.$snapname") if attribute($image, "$STOOD.$snapname");
+    return;
+}
+
+my sub ticket_of_snapshot($image, $snapname) {
+    return atsfs('ticket', "$image\@$snapname", bases_option($image, "$STOOD.$snapname"));
+}
 
 # A node's name is that of its host, without the domain.
 sub admit_from_node($image, $node) {
@@ -29,8 +64,10 @@ sub admit_without_migration($image, $hibernated_state) {
     atsfs('handoff', $image, '--here', '--boot');
     my ($kind, $proof, $state) = split q{ }, attribute($image, $NOTE) // q{};
     return if !$kind || ($state // q{}) ne ($hibernated_state // q{});
-    my $option = $kind eq 'ticket' ? '--ticket' : '--snapshot';
-    my $is_good = eval { atsfs('handoff', $image, '--here', $option, $proof); 1 };
+    my $is_good = eval {
+        atsfs('handoff', $image, '--here', '--ticket', $kind eq 'ticket' ? $proof : ticket_of_snapshot($image, $proof));
+        1;
+    };
     die $@ if !$is_good && $hibernated_state;
     return;
 }
@@ -44,7 +81,7 @@ sub hibernated_vm($image) {
 # With no process, the guest is the one that has just ended. A start may make a medium anew.
 sub note_hibernation($image, $state, $process = undef) {
     my $ticket = atsfs('ticket', $image, '--no-media',
-        $process ? ('--process', $process) : ('--last', '--just-ended'));
+        $process ? ('--process', $process) : ('--last', bases_option($image, $STOOD)));
     set_attribute($image, $NOTE, "ticket $ticket $state");
     return;
 }
