@@ -84,8 +84,7 @@ A further reader tried three ways with QEMU's source, and the proof stands.
 The arrays in question must admit that name anyway, before any command can write. It costs every command with a given name four more logins, of which one fails on an array with a list; LIO is spared them.
 Test: `test_nor_one_that_was_left_under_the_name_of_3b9bbe59s_commands`.
 A probe that is hung up on counts as a refusal only the third time, between logins that work.
-**For the rest no host can know, but it could refuse,** as [a reviewer showed](reviews/three-more-proofs.md): give `NAME:observer` no key until each machine has the operator's word, or the other name. So L196 stays a bug.
-That is not built. It would stop the first mount of every new host on every array with a list, and the rejoin of each upgraded one, for writes that must have waited since 3b9bbe59.
+**For the rest no host can know, so it refuses,** as [a reviewer showed](reviews/three-more-proofs.md) that it could. [That is built](bugs/observers-name-was-not-cleared.md), and what follows is the proof that fell.
 A reset of the LUN before each registration was considered too. It would disturb every host at every command, and does not reach a write that is still in a socket.
 
 This is L196. That release's commands wrote as `NAME:observer`, and recorded nothing of their sessions. In history A such a command ended in order. In B it was killed, its key has been removed since, and its writes wait at a portal that this machine does not reach.
@@ -95,22 +94,28 @@ Nor can the array's kind be learned without registering. In A this machine must 
 A conversion asks for the operator's word once, but a volume that ed8c2640 has upgraded is never converted, and a later refusal would come after the harm.
 **It assumes** that the initiator names which the manual has told operators to admit must go on working. A new name for every command would end it, and would lock every array with a list of initiators until that was changed.
 
-## A save with no stamp that has been given a later guest's XML
+## A save of an earlier release that has been given a later XML
 
-This is what is left of L370. Our first proof covered every save, and [was refuted](reviews/three-more-proofs.md): the header has unused bytes, and a save is open while QEMU waits for its unlock. So [saves are now stamped](bugs/restore-with-a-later-xml.md).
+This is what is left of L370. Our first proof covered every save, and [was refuted](reviews/three-more-proofs.md). Now [every save is stamped](bugs/unstamped-saves-passed.md), and a mark of this release counts only with its stamp.
 
-A save has no stamp if an earlier version made it, if its guest gave up no disk for it, as on a socket or for a snapshot, or if root could not write it. In history A such a save is restored as it was made.
-In B an older one is given A's XML by `save-image-define`, and its first XML was as long as A's. That call keeps the header, the cookie and the stream, formats the XML as a save does, and calls no hook.
-So the files differ only in QEMU's stream, which has nothing of ours, and their times prove nothing, since saves are copied.
+So both the save and the later XML must be an earlier release's. In history A that release saved a guest, and the save is restored as it was made.
+In B it saved an earlier guest too, and that save is given A's XML by `save-image-define`, which is as long as its own. That call keeps the header, the cookie and the stream, formats the XML as a save does, and calls no hook.
+So the files differ only in QEMU's stream, which has nothing of ours, and their times prove nothing, since saves are copied. The volume has the same tickets in both.
 With `<genid/>` libvirt itself refuses B (`test_with_a_generation_id_libvirt_itself_refuses_a_later_guests_xml`), but no hook can add that to a domain.
-**It assumes** that such saves must be restorable with their tickets checked. To refuse them would leave only `--unchecked`, which admits B too.
+
+**It assumes** that the last release's saves must be restored with their tickets checked, as its manual promised, and its managed saves with no operator at hand.
+To refuse both would leave only `--unchecked`, which admits B too, and every other stale save as well. B ends by itself: once a guest has written the disk under this release, no earlier XML has a good ticket.
 
 ## A base that no ticket covers
 
-This is L330, and it is a choice, not a proof. A bare QEMU has an overlay on other storage, and reads its base on a volume. In history A the base is written, and a guest boots, is saved and is restored. In B an earlier guest was saved before that write, and that one is restored.
-The volume and the daemons see the same in both, so a host must admit both or refuse both. [A reviewer showed](reviews/three-more-proofs.md) that it could refuse both, with no step under libvirt or Proxmox, if media were declared and the hook gave a word for each base.
-That is not built. It needs a word for a process, since guests share their templates, and the hook learns of some bases only after QEMU has opened them. Nor is the bit built by which `--last` would know of a base that no header names.
-So L330 stays a bug. Test: `test_a_bare_guest_is_not_restored_onto_a_changed_base`.
+This was L330, and a choice, not a proof. [It is now refused](bugs/reader-needed-no-ticket.md). Two rests are L331.
+
+**`loadvm`.** In history A a guest boots on a base, and runs. In B it boots, and the monitor's `loadvm` then gives it memory from before that base was changed. The store of that memory can be on other storage, and QEMU neither reopens nor locks the base again.
+So the daemon gets the same open, the same lock, and then reads. `-loadvm` on the command line could be refused, but the monitor's would remain, and libvirt's reverts use both.
+**It assumes** that the daemon does not read QEMU's monitor.
+
+**A snapshot that is made again.** A bare guest writes nothing on the volume, and its overlay names `IMAGE@NAME`. That snapshot is deleted while the guest is saved, and another gets its name.
+This is no proof but a choice: a snapshot is the one base that needs no word, as the reviewer proposed, and a ticket of any disk on that volume does list it.
 
 ## An owner's copy has no limit
 

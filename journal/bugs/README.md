@@ -691,3 +691,6 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A former job's backups went by the clock, or never](a-former-jobs-backups-go-by-the-clock.md)
 - [A starved host blamed the array](a-starved-host-blames-the-array.md)
 - [Our own look kept a guest's old socket open](our-look-keeps-a-socket-open.md)
+- [The observer's name got a key that could let old writes in (L196)](observers-name-was-not-cleared.md)
+- [A guest needed no ticket for a file that it only reads (L330)](reader-needed-no-ticket.md)
+- [A save with no stamp passed by chance (L370)](unstamped-saves-passed.md)

@@ -1,6 +1,6 @@
 # A guest without libvirt was restored onto a changed base (L330)
 
-**Found by.** An independent test. The documented way to save and restore is fixed, and the rest is open.
+**Found by.** An independent test. The documented way to save and restore is fixed, and the rest [later](reader-needed-no-ticket.md).
 
 **Cause.** A ticket spoke only for the file that its guest writes.
 
@@ -23,7 +23,7 @@ A daemon could have remembered the list of its last guest, but `--last` is also 
 That refusal kept a Proxmox VM with such an overlay from waking, since the plug-in is told of a hibernation only when its QEMU has ended. `./dev test --all` showed it.
 The plug-in now gives `--just-ended`, which takes the named bases as they stand. A write in the moment between is missed, as it was before.
 
-**What remains.** That moment. A guest that writes nothing on the base's volume, for which no word is given at all, and with `--last` a base that no header names. [Neither cure is built](../what-no-host-can-cure.md#a-base-that-no-ticket-covers).
+**What remained** was that moment, a guest that writes nothing on the base's volume, and with `--last` a base that no header names. [All three are cured](reader-needed-no-ticket.md), and `--just-ended` is gone.
 
 **Not chosen.**
 

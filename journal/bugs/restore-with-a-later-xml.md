@@ -55,3 +55,5 @@ A save with no stamp is judged by its length as before, so nothing rightful is n
 The first version looked only if the guest had no new connection, and stamped nothing, since libvirt's monitor is one.
 
 **Test.** `test_a_new_save_is_stamped_and_refuses_a_later_xml_of_any_length`.
+
+The test of length was later [replaced by the stamp](unstamped-saves-passed.md).

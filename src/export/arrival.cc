@@ -1,8 +1,15 @@
 #include "export/arrival.h"
 
+#include <xxhash.h>
+
 #include "base/hooks.h"
 
 namespace atsfs::vhost {
+
+Ticket readers_ticket(FileId file, Tenure written_in) {
+  const uint64_t inode = file.inode_number();
+  return {XXH3_64bits_withSeed(&inode, sizeof inode, written_in.value) | 1};
+}
 
 Credential Arrival::credential_with(RingMark rings) const {
   if (is_unchecked && rings.ticket != promised_form(rings.ticket)) return credential;

@@ -11,6 +11,10 @@ namespace atsfs::vhost {
 inline constexpr uint64_t promised_ticket_bits = 0x00ff'ffff'0000'0000;
 constexpr Ticket promised_form(Ticket ticket) { return {ticket.value | promised_ticket_bits}; }
 
+// What the rings of a guest that only reads get: it names the file, and the last to have written
+// it.
+Ticket readers_ticket(FileId file, Tenure written_in);
+
 struct Arrival {
   // It comes from a voucher, from the migration's connection, or from QEMU's command line.
   Credential credential = Credential::missing();

@@ -65,12 +65,14 @@ bool comes_with_unsettled_rings(const ExportRecord& record, RingMark rings) {
          guard("target_checks_that_rings_settled");
 }
 
-// A guest that only reads has no ticket. It had no lease before it ran, or after it handed over.
+// A guest that only reads had no lease before it ran, or after it handed over.
 bool has_missed_a_write(const ExportRecord& record, RingMark rings, Handle& image) {
   if (!record.options.read_only || rings.state == RingState::unused) return false;
   const Tenure written_in = image.image().lease_holder().written_in();
-  return record.token ? written_in > record.token->seen
-                      : is_written_since(record.arrival.credential, written_in);
+  if (record.token) return written_in > record.token->seen;
+  const bool knows_another_state = rings.ticket != Ticket{} && !record.arrival.is_unchecked &&
+                                   rings.ticket != readers_ticket(image.id(), written_in);
+  return knows_another_state || is_written_since(record.arrival.credential, written_in);
 }
 
 Ticket ticket_in(const Token& token) {
@@ -156,6 +158,8 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
       record_.last_writing_connection = 0;
       if (const auto left = host_.vouchers().take(record_.options.file, guest))
         record_.arrival = Arrival::vouched_for_by(*left);
+    } else if (const auto left = host_.vouchers().take(record_.options.file, guest)) {
+      record_.arrival.is_unchecked = Arrival::vouched_for_by(*left).is_unchecked;
     }
     flushed_changes_ = changes_;
     if (!record_.is_dead()) record_.refusal.clear();
@@ -173,7 +177,8 @@ Task<> ImageDisk::connect(Process guest, bool is_incoming) {
     looked = co_await announce_disk(host_, guest);
   if (!looked && leaving_) co_return;  // a new guest is that to the next daemon too
   lacks_its_arrival_ = false;
-  if (is_new && is_read_only() && hold_) record_.arrival = {missing_as_of_now(hold_->handle())};
+  if (is_new && is_read_only() && hold_)
+    record_.arrival.credential = missing_as_of_now(hold_->handle());
   if (!looked && record_.state == connected) refuse(looked.error());
   save();
   co_await hear_source(is_incoming);
@@ -362,7 +367,9 @@ Task<Status> ImageDisk::claim(RingMark rings, bool keeps_its_ticket) {
       co_await hold_->take(is_read_only() ? Access::shared : Access::exclusive, record_.guest.id));
   Status status = record_.token ? ok() : hold_->handle().check_is_named();
   if (status && has_missed_a_write(record_, rings, hold_->handle()))
-    status = fail(base_has_changed());
+    status = fail(Code::superseded,
+                  "this image has changed since its guest last read it. If you know better, run "
+                  "'atsfs handoff IMAGE --here --unchecked' before its QEMU starts");
   // Whatever other ticket its rings show before its first stop here is from an earlier one.
   if (status && !record_.token && !is_read_only())
     record_.stopped_with = std::max(rings.ticket, Ticket{1});

@@ -137,7 +137,7 @@ Disk::Stop ImageDisk::give_to_the_rings(Ticket ticket) {
   Handle& handle = hold_->handle();
   handle.user().in_its_rings = ticket;
   if (record_.state == serving) handle.image().lease_holder().holds().block_changes();
-  return ticket;
+  return is_read_only() ? readers_ticket(handle.id(), record_.token->seen) : ticket;
 }
 
 // For a guest that stops while its host is fenced. Its rings cannot be marked later, since after a

@@ -112,6 +112,7 @@ def test_a_lun_that_shuts_us_out_is_not_called_blank(make_lab):
     """Like LIO, this array admits the name that reserved it only under the ISID that it had then."""
     name = "iqn.2027-01.com.example:ops"
     lab = make_lab(hosts=0, san_options={"reservations": "name"})
+    lab.add_host(options=["--initiator-name", name, "--sessions", "1", "--no-old-writes"]).stop()
     lab.add_host(options=["--initiator-name", f"{name}:observer", "--sessions", "1"]).stop()
     lab.san.options += [f"--admit={name}", f"--admit={name}:observer"]  # or a command would take its port's name
     lab.san.restart()

@@ -6,6 +6,7 @@ from cast import create, vouch
 from machines import VHOST
 from test_quick_migrations import LATE_ACTIVATION
 from test_socket_tickets import verdict_on
+from test_stopped_socket_guests import saved
 from test_tickets import save, settled
 from test_what_guests_keep import either_locking, is_refused, overlay, overlay_on, restored, write_to
 
@@ -38,12 +39,12 @@ def test_a_write_beneath_an_overlay_elsewhere_is_noticed(cast, tmp_path, locking
     disk = [word.replace("direct=on", "direct=off")
             for word in blockdev(tmp_path / "top", "qcow2", locking, backing)]
     source = cast.qemu(disk)
-    saved = save(source, lab.directory / "saved")
+    memory = save(source, lab.directory / "saved")
     vouch(lab, home.mount / "base", "--ticket", lab.atsfs("ticket", home.mount / "base").stdout.strip())
     source.quit()
     guest = cast.target(disk, "-S")
     assert not guest.qmp("migrate-set-capabilities", capabilities=LATE_ACTIVATION)
-    assert not guest.qmp("migrate-incoming", uri=f"exec:cat {saved}")
+    assert not guest.qmp("migrate-incoming", uri=f"exec:cat {memory}")
     settled(guest)
     if "write" in meanwhile:
         writer = peer if "there" in meanwhile else home
@@ -70,3 +71,24 @@ def test_so_is_one_to_the_image_of_a_read_only_socket(make_fleet, is_written):
         guest.qmp("cont")
         wait_until(lambda guest=guest: guest.export()["state"] != "released", "its claim", 120)
         assert verdict_on(guest) == ("refused" if is_written else "serving")
+
+
+@pytest.mark.parametrize("history, verdict", [("", "serving"), ("written", "refused"), ("written, vouched", "serving")])
+def test_a_save_on_a_read_only_socket_says_how_its_image_stood(make_fleet, history, verdict):
+    fleet = make_fleet()
+    here, there = fleet.lab.hosts
+    image = fleet.create_image(VHOST)
+    write_to(image)
+    fleet.lab.wait_for_release("disk")
+    source = fleet.boot(here, VHOST, export_options=["--read-only"])
+    restore = saved(fleet, source)
+    source.kill()
+    if "written" in history:
+        wait_until(lambda: not is_refused(write_to, image), "its end", 120)
+        fleet.lab.wait_for_release("disk")
+    if "vouched" in history:
+        vouch(fleet.lab, there.mount / "disk")
+    guest = fleet.launch(there, VHOST, arguments=[*restore, "-S"], export_options=["--read-only"])
+    guest.wait_for_migration("completed")
+    guest.qmp("cont")
+    assert verdict_on(guest) == verdict

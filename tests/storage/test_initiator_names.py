@@ -79,7 +79,8 @@ def lets_a_late_write_in_by_a_command(make_lab, end):
     lab = make_lab(hosts=0, cache="protected", grace="60s", stale_window="60s", sessions=1,
                    format_options=["--initiator-name", OTHER], san_options={
         "reservations": "name", "arguments": [f"--admit={name}" for name in admitted]})
-    peer, host = lab.add_host("h1", ["--initiator-name", OTHER]), lab.add_host("h0", NAMED)
+    peer, host = lab.add_host("h1", ["--initiator-name", OTHER]), lab.add_host("h0", [*NAMED, "--no-old-writes"])
+    host.options.remove("--no-old-writes")  # its first mount needs that word, since no port's name is admitted
     lab.san.options.remove(f"--admit={NAME}:observer")
     lab.san.restart()
     with writes_in_the_fabric(lab, host):

@@ -13,9 +13,10 @@ PEER = "iqn.2027-01.com.example:peer"
 
 
 def host_behind_a_relay(cast, array):
-    names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2", PEER, f"{PEER}:observer"]
-    if array == "initiator":  # for the format and the eviction
-        names += [f"{NAME}:observer:at-55d97f4d", f"{PEER}:observer:at-2aceaf13"]
+    names = [NAME, f"{NAME}:path2", f"{NAME}:observer", f"{NAME}:observer:path2", PEER, f"{PEER}:observer",
+             f"{PEER}:observer:at-2aceaf13"]
+    if array == "initiator":  # for the format
+        names.append(f"{NAME}:observer:at-55d97f4d")
     lab = cast.lab(hosts=0, size="16G", cache="protected", format_options=[*NAMED, "--skip-qualify"], grace="120s",
                    stale_window="120s", san_options={"portals": 2, "reservations": array,
                                                      "arguments": [f"--admit={name}" for name in names]})

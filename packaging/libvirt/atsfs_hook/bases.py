@@ -13,12 +13,10 @@ UNTOLD, LOST, UNPROVEN = "", "lost", "unproven"
 
 
 def read_only_disks(domain: Element) -> list[str]:
-    """Not its CD-ROMs, which may be made anew."""
-    exports = list(domain.iterfind(f"{EXPORTS}[@image]"))
-    image_behind = {each.attrib["file"]: each.attrib["image"] for each in exports if each.get("file")}
+    """Not its CD-ROMs, which may be made anew. One on a socket is judged by the ticket in its rings."""
+    image_behind = {each.attrib["file"]: each.get("image", "") for each in domain.iterfind(f"{EXPORTS}[@file]")}
     paths = filter(None, map(path_of, domain.iterfind("devices/disk[@device='disk'][readonly]/source")))
-    return [*(image_behind.get(path, path) for path in paths),
-            *(each.attrib["image"] for each in exports if each.get("socket") and each.get("read-only") == "yes")]
+    return [image_behind.get(path, path) for path in paths]
 
 
 def backing_files(domain: Element) -> list[str]:
