@@ -67,7 +67,7 @@ Names names_for(EventLoop& loop, const OpenOptions& options, const Identity& ide
   IscsiLogin plain = login;
   plain.initiator = given;
   plain.naming = options.role == KeyKind::observer && !bound ? Naming::borrowed : Naming::hosts;
-  if (login.initiator == plain.initiator) return {plain};
+  if (login.initiator == plain.initiator || identity.borrows_hosts_name) return {plain};
   IscsiLogin onlooker = login;
   onlooker.initiator = given;
   onlooker.session_id = loop.random();

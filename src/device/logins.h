@@ -17,7 +17,8 @@ struct Identity {
   std::shared_ptr<NameLock> lock;
   // `number` serves only the first login, which shows the port. The next has that port's ISID.
   bool goes_by_port = false;
-  bool names_its_port = false;  // likewise from the second login: see observers_names.h
+  bool names_its_port = false;      // likewise from the second login: see observers_names.h
+  bool borrows_hosts_name = false;  // without first trying the observer's, which is not cleared
 };
 
 Identity identity_of(EventLoop& loop, const OpenOptions& options);

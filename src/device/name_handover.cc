@@ -147,7 +147,10 @@ Task<Result<std::unique_ptr<Device>>> open_to_look(EventLoop& loop, const OpenOp
     if (has_no_key) CO_TRY(co_await end_sessions_of(loop, host, {host.host_name}));
   }
   options.device.leaves_no_key = true;  // one under the host's name could shut the host out
-  CO_ASSIGN(Paths paths, make_sessions(loop, options, {loop.random(), use.is_reserved}, 0));
+  const Identity identity{.number = loop.random(),
+                          .has_observers_name = use.is_reserved,
+                          .borrows_hosts_name = use.is_reserved};
+  CO_ASSIGN(Paths paths, make_sessions(loop, options, identity, 0));
   co_return co_await open_paths(loop, std::move(paths), options.device);
 }
 

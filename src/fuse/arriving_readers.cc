@@ -56,8 +56,10 @@ Task<Status> judge(Filesystem& filesystem, Opening& opening) {
   const Process guest = opening.handle->token().process;
   const FileId file = opening.handle->id();
   const std::shared_ptr<Volume> volume = filesystem.host.volume();
-  if (const std::optional<SavedBase> listed = as_listed(filesystem, guest, file))
+  if (const std::optional<SavedBase> listed = as_listed(filesystem, guest, file)) {
+    if (!guard("bases_are_checked_at_the_start")) co_return ok();
     co_return co_await check_bases(volume, to_string(*listed), std::nullopt);
+  }
   if (gets_a_file_without_a_list(filesystem, guest) || is_libvirts(guest)) co_return ok();
   bool is_excused = co_await is_a_medium(*volume, file);
   if (!is_excused)

@@ -7,6 +7,7 @@ from cast import create, vouch
 from lab_host import RESTART
 from libvirt_site import AS_SHARED
 from test_announced_disks import stop_follower
+from test_arriving_readers import on_a_base, saved_reader
 from test_bases_in_tickets import chain, change, save_and_end
 from test_kept_definitions import kept_file, second_disk
 from test_lost_domains import Site
@@ -47,6 +48,15 @@ def test_a_guest_starts_on_a_base_that_was_written_after_its_word(cast, monkeypa
     vouch(lab, top, "--ticket", ticket)
     change(lab, base)
     assert restore(cast, blockdev(top, "qcow2"), saved).status() == "running"
+
+
+def test_a_guest_that_writes_nothing_here_is_restored_onto_a_changed_base(cast, monkeypatch):
+    monkeypatch.setenv("ATSFS_REMOVE_GUARD", "arriving_reader_is_judged")
+    lab = cast.lab(hosts=1, bin_directory=HOOKS)
+    base, disk = on_a_base(lab, "on")
+    saved, _ = saved_reader(cast, lab, disk, base)
+    change(lab, base)
+    assert restore(cast, disk, saved).status() == "running"
 
 
 def test_a_snapshot_is_deleted_under_an_opening_that_an_older_daemon_did_not_save(cast, monkeypatch):

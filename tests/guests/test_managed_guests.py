@@ -97,6 +97,7 @@ def test_a_hibernated_guest_wakes_once_and_migrates_before_it_has_written(cast):
 
     assert vm.lab.atsfs("ticket", there.mount / "disk", "--last").stdout.strip() == ticket
     assert vm.admits(there, ticket)
+    os.setxattr(there.mount / "state", "user.atsfs.medium", b"1")
     guest = vm.start(there, *LOADSTATE, "-blockdev",
                      f"node-name=state,driver=file,read-only=on,locking=off,filename={there.mount}/state")
     assert use(guest, "state", "read -P 5") and guest.reads("A", MiB)

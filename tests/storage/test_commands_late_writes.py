@@ -106,9 +106,7 @@ def ports_names_in(refusal):
     return re.search(r"Let the array admit (.*?)\. Or", refusal)[1].split(" and ")
 
 
-@pytest.mark.parametrize("command", ["mount", "check", "upgrade", "format"])
-def test_nor_where_the_array_admits_only_that_name(make_story, command):
-    story = make_story("initiator")
+def leave_writes_under_the_only_observers_name(story):
     peer = NAME.format("kvm9")
     admit_only(story, peer, f"{peer}:observer", f"{peer}:observer:at-2aceaf13", NAME.format("kvm1:observer:observer"))
     older = story.machine("kvm1", "kvm1:observer", story.urls[:1])
@@ -116,6 +114,21 @@ def test_nor_where_the_array_admits_only_that_name(make_story, command):
     story.queue_writes_of(older)
     older.pause()
     evict_under_its_ports_name(story, older)
+
+
+def test_they_land_if_that_name_gets_a_key_unasked(make_story):
+    story = make_story("initiator")
+    leave_writes_under_the_only_observers_name(story)
+    story.san.fault("stall", op="read", sectors="128+1")
+    story.owner(story.urls[1:], "kvm2", without_guard="observers_name_must_be_cleared").start(wait=False)
+    wait_until(lambda: any(each["op"] == "read" for each in story.san.held()), "its observer to have a key", 120)
+    assert story.late_writes()
+
+
+@pytest.mark.parametrize("command", ["mount", "check", "upgrade", "format"])
+def test_nor_where_the_array_admits_only_that_name(make_story, command):
+    story = make_story("initiator")
+    leave_writes_under_the_only_observers_name(story)
     spare, before = story.spare(), registrations(story)
     if command == "mount":
         assert not spare.mounts()
