@@ -129,6 +129,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Saved memory, and media that are rewritten](saved-memory-and-media.md)
 - [Managers that look at every file](pools-and-listings.md)
 - [Small reads in a row, and copies](reading-ahead.md)
+- [What a newcomer meets first: release numbers, the help, the demo and the short pages](first-impressions.md)
 
 ## Speed
 
@@ -247,6 +248,7 @@ The reviewers and testers that the journal mentions were models.
 - [A reading of the shorter manual](reviews/the-shorter-manual.md)
 - [New seeds of every kind, with clones and mending](reviews/seeds-with-clones-and-mending.md)
 - [New seeds of f763fdf3](reviews/seeds-of-f763fdf3.md)
+- [New seeds and upgrades of 0.4](reviews/seeds-of-0.4.md)
 
 ## Reviews
 

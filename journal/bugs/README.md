@@ -694,3 +694,4 @@ Below, each is in one family, and the largest family comes first. The families a
 - [The observer's name got a key that could let old writes in (L196)](observers-name-was-not-cleared.md)
 - [A guest needed no ticket for a file that it only reads (L330)](reader-needed-no-ticket.md)
 - [A save with no stamp passed by chance (L370)](unstamped-saves-passed.md)
+- [A rescuer left with an orphan's lease, and nobody swept](a-rescuer-leaves-an-orphan-unswept.md)
