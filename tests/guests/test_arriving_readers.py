@@ -16,12 +16,16 @@ from mounted import MiB
 NO_TICKET = "has no ticket that shows how this file stood"
 
 
+def naming(base, locking):
+    return f",backing.driver=raw,backing.file.driver=file,backing.file.filename={base},backing.file.locking={locking}"
+
+
 def on_a_base(lab, locking, top=None):
     """Only the command line names the base. The overlay is on other storage, unless it is given."""
     base = create(lab.hosts[0].mount / "base")
     lab.wait_for_release("base")
     top = overlay(top or lab.directory / "top", "absent")
-    backing = f",backing.driver=raw,backing.file.driver=file,backing.file.filename={base},backing.file.locking={locking}"
+    backing = naming(base, locking)
     return base, [word.replace("direct=on", "direct=off") for word in blockdev(top, "qcow2", locking, backing)]
 
 
@@ -127,7 +131,7 @@ def test_the_last_ticket_does_not_cover_a_base_that_no_header_names(cast, lockin
     base = create(top.with_name("base"))
     for name in "top", "base":
         lab.wait_for_release(name)
-    backing = f",backing.driver=raw,backing.file.driver=file,backing.file.filename={base},backing.file.locking={locking}"
+    backing = naming(base, locking)
     disk = blockdev(top, "qcow2", locking, backing)
     saved, _ = saved_reader(cast, lab, disk, base)
     ticket = lab.atsfs("ticket", top, "--last").stdout.strip()

@@ -167,7 +167,8 @@ def test_that_refusal_has_two_ways_on(make_story, way):
 
 def test_a_machine_that_has_tested_the_array_as_it_formatted_needs_neither(cast, tmp_path):
     name = NAME.format("kvm1")
-    san = cast.enter_context(San(tmp_path / "san", size="2G", arguments=[f"--admit={name}", f"--admit={name}:observer"]))
+    admitted = [f"--admit={name}", f"--admit={name}:observer"]
+    san = cast.enter_context(San(tmp_path / "san", size="2G", arguments=admitted))
     host = Machine("kvm1", san.urls[0], tmp_path / "kvm1", "kvm1")
     cast.callback(host.remove)
     subprocess.run([host.program, "format", host.url, "--skip-qualify", "--initiator-name", name], check=True)

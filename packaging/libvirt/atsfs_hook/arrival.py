@@ -99,7 +99,7 @@ def announce(event: str, xml: bytes) -> None:
     if brought and doubt:
         # No daemon hears of a save that has only sockets. Such a guest has its tickets in its memory.
         on_sockets = [disk for disk, image in written_images(domain).items() if image in socket_images(domain)]
-        tickets = {disk: ticket for disk, ticket in brought.tickets.items() if disk in on_sockets and doubt == UNSTAMPED}
+        tickets = {disk: each for disk, each in brought.tickets.items() if disk in on_sockets and doubt == UNSTAMPED}
         brought = Mark(volumes=brought.volumes, tickets=tickets, bases=dict.fromkeys(brought.bases, UNPROVEN))
     if brought:
         mark = Mark(bases=brought.bases)
@@ -108,7 +108,8 @@ def announce(event: str, xml: bytes) -> None:
             if has_a_passing_state(domain, answer):
                 xml = with_lasting_state(xml)
         xml = with_mark(xml, mark)
-    sys.stdout.buffer.write(leave_a_new_note(xml, event=event, mark=brought and dataclasses.asdict(brought), doubt=doubt))
+    sys.stdout.buffer.write(leave_a_new_note(xml, event=event, mark=brought and dataclasses.asdict(brought),
+                                             doubt=doubt))
 
 
 def vouch(event: str, mark: Mark | None, disk: str, image: str, answer: dict) -> str:

@@ -43,6 +43,8 @@ def objection_to(path: str, answer: dict, mark: Mark | None) -> str:
     seen = mark.bases.get(key_of(answer))
     if seen == UNTOLD or answer["volume"] not in volumes:  # then it is a copy
         return ""
+    if seen is None and not mark.needs_a_stamp:
+        return f"{path}: an earlier version did not note how this backing file stood"
     if seen is None:
         return f"{path}: the domain's XML does not say that this is its guest's backing file. Try again"
     if seen == UNPROVEN:

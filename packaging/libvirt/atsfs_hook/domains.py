@@ -29,7 +29,7 @@ class Mark:
     volumes: dict[str, str] = field(default_factory=dict)
     tickets: dict[str, str] = field(default_factory=dict)
     bases: dict[str, str] = field(default_factory=dict)  # see bases.py
-    needs_a_stamp: bool = True  # an earlier version's does not: see saves.py
+    needs_a_stamp: bool = True  # not if its hook or a daemon is an earlier version's: see saves.py
 
     @staticmethod
     def of(domain: Element) -> "Mark | None":
@@ -54,7 +54,8 @@ class Mark:
         return hashlib.sha256(json.dumps([self.tickets, self.bases], sort_keys=True).encode()).digest()
 
     def attributes(self) -> dict[str, str]:
-        return {**{name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases")}, "stamped": "yes"}
+        values = {name: json.dumps(getattr(self, name)) for name in ("volumes", "tickets", "bases")}
+        return values | ({"stamped": "yes"} if self.needs_a_stamp else {})
 
     def text(self) -> str:
         return json.dumps(self.hosts)

@@ -95,6 +95,7 @@ class Run:
         self.places: set[Place] = set()  # where it may have an XML
         self.kept: dict[Place, tuple[bytes, int]] = {}  # what was written, and its inode
         self.given: dict[Place, int] = {}  # the inodes of the daemons' notes that are older than self.xml
+        self.has_new_daemons = False
         self.stamped_for: int | None = None  # the time of the daemon's last note that has led to a save
         self.pauses: dict[Place, tuple[bool, int | None]] = {}  # what was noted, and on which inode
         self.swept: set[Place] = set()  # where no other host has the XML any more
@@ -135,6 +136,7 @@ class Run:
                 held.add((answer["mountpoint"], answer["host"]))
         self.job_files = [each.attrib["file"] for jobs in ("backups", "blockjobs", "domain/devices/disk/mirror")
                           for each in status.iterfind(f"{jobs}//*[@file]")]
+        mark.needs_a_stamp = self.has_new_daemons or self.are_saves_noted()
         self.stamp_snapshot(domain)
         if mark != Mark.of(domain):
             output_of(marking(domain, mark))
@@ -145,11 +147,21 @@ class Run:
             self.label({image for image, answer in self.answers.items()
                         if (answer.get("mountpoint"), answer.get("host")) in held})
 
+    def are_saves_noted(self) -> bool:
+        """An earlier version's daemon runs until it is reloaded. It notes none, and its guests lack a field."""
+        guests = []
+        for answer in (*self.answers.values(), *self.bases.values()):
+            with contextlib.suppress(OSError, ValueError):
+                guests += guests_of(answer) if answer["volume"] else []
+        self.has_new_daemons = bool(guests) and all("reads" in guest for guest in guests)
+        return self.has_new_daemons or not guests
+
     def stamp_snapshot(self, domain: Element) -> None:
         """libvirt calls no hook for a snapshot of memory. It has finished that before the guest gets new tickets."""
         note = list_of(self.process).with_suffix(".save")
         with contextlib.suppress(FileNotFoundError):
-            if (noted_at := note.stat().st_mtime_ns) != self.stamped_for and stamp_new_save(note, domain.findtext("uuid")):
+            noted_at = note.stat().st_mtime_ns
+            if noted_at != self.stamped_for and stamp_new_save(note, domain.findtext("uuid")):
                 self.stamped_for = noted_at
 
     def bases_as_seen(self, domain: Element) -> dict[str, str]:

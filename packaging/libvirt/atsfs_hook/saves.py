@@ -12,7 +12,6 @@ earlier version's has none. It counts if its XML is as long as the header says t
 import contextlib
 import os
 import struct
-import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -24,11 +23,9 @@ from .domains import Mark
 MAGIC = b"LibvirtQemudSave"
 HEADER = struct.Struct("=16s4xI52x16s")  # the magic; the length of the XML, a cookie and room for changes; the stamp
 TAG = b"atsf"
-FRESH_SECONDS = 60
 ROOM = 64 * 1024
 ANOTHERS_XML = "this save's XML has been replaced, and does not show that it came from 'virsh save-image-dumpxml'"
-UNSTAMPED = ("this save has no stamp, so nothing shows that its XML is its own. Root may have been unable to write it, "
-             "or the daemon was an earlier version's")
+UNSTAMPED = "this save has no stamp that shows its XML to be its own, as when root cannot write the file"
 LONGEST = 16 << 20  # more than libvirt allows; a guest's disk may begin with any header
 
 
@@ -88,8 +85,7 @@ def stamp_new_save(note: Path, uuid: str | None) -> bool:
         paths = [Path(os.fsdecode(each)) for each in note.read_bytes().split(b"\0")[:-1]]
     for path in paths:
         with contextlib.suppress(OSError):
-            is_fresh = path.is_file() and path.stat().st_mtime > time.time() - FRESH_SECONDS
-            if is_fresh and (save := save_in(path, uuid)):
+            if (path.is_file() or path.is_block_device()) and (save := save_in(path, uuid)):
                 is_finished = True
                 if save.mark and save.awaits_its_stamp:
                     write_stamp(path, save.mark)
