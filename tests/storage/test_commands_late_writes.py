@@ -1,17 +1,20 @@
 """The table of src/device/observers_names.h."""
 
 import contextlib
+import re
 import socket
 import subprocess
 import threading
 from urllib.parse import urlsplit
 
 import pytest
-from separate_machine import NAME
+from lab_host import RESTART
+from separate_machine import NAME, Machine
 from test_taking_a_name import Story
 from test_unrecorded_sessions import format_again
 
 from processes import program, wait_until
+from san import San
 
 ARRAYS = ["nexus", "name", "port", "initiator"]
 
@@ -93,6 +96,101 @@ def test_nor_one_that_was_left_under_the_name_of_3b9bbe59s_commands(make_story, 
     assert story.late_writes() == []
 
 
+def admit_only(story, *more):
+    names = [NAME.format(f"kvm1{end}") for end in ("", ":path2", ":observer", ":observer:path2")]
+    story.san.options += [f"--admit={name}" for name in (*names, *more)]
+    story.san.restart()
+
+
+def ports_names_in(refusal):
+    return re.search(r"Let the array admit (.*?)\. Or", refusal)[1].split(" and ")
+
+
+def leave_writes_under_the_only_observers_name(story):
+    peer = NAME.format("kvm9")
+    admit_only(story, peer, f"{peer}:observer", f"{peer}:observer:at-2aceaf13", NAME.format("kvm1:observer:observer"))
+    older = story.machine("kvm1", "kvm1:observer", story.urls[:1])
+    older.options += ["--workers", "0", "--sessions", "1", "--no-old-writes"]
+    story.queue_writes_of(older)
+    older.pause()
+    evict_under_its_ports_name(story, older)
+
+
+def test_they_land_if_that_name_gets_a_key_unasked(make_story):
+    story = make_story("initiator")
+    leave_writes_under_the_only_observers_name(story)
+    story.san.fault("stall", op="read", sectors="128+1")
+    story.owner(story.urls[1:], "kvm2", without_guard="observers_name_must_be_cleared").start(wait=False)
+    wait_until(lambda: any(each["op"] == "read" for each in story.san.held()), "its observer to have a key", 120)
+    assert story.late_writes()
+
+
+@pytest.mark.parametrize("command", ["mount", "check", "upgrade", "format"])
+def test_nor_where_the_array_admits_only_that_name(make_story, command):
+    story = make_story("initiator")
+    leave_writes_under_the_only_observers_name(story)
+    spare, before = story.spare(), registrations(story)
+    if command == "mount":
+        assert not spare.mounts()
+        said = spare.log_tail(1)
+    else:
+        said = subprocess.run([spare.program, command, spare.url, "--initiator-name", NAME.format("kvm1"),
+                               *["--force", "--skip-qualify"] * (command == "format")],
+                              stderr=subprocess.PIPE, text=True, check=False).stderr
+    assert ports_names_in(said) and registrations(story) == before
+    assert story.late_writes() == []
+
+
+def registrations(story):
+    return sum(each["reserve_out"]["commands"] for each in story.san.counters().values() if "reserve_out" in each)
+
+
+def evict_under_its_ports_name(story, host):
+    command = [story.owner().program, "evict", story.urls[1], host.name, "--initiator-name",
+               NAME.format("kvm9")]
+    subprocess.run(command, check=True)
+
+
+@pytest.mark.parametrize("way", ["the names of its ports", "the operator's word"])
+def test_that_refusal_has_two_ways_on(make_story, way):
+    story = make_story("nexus")
+    admit_only(story)
+    host = story.owner()
+    if way == "the operator's word":
+        assert host.mounts_once_vouched_for()
+        host.stop()
+    else:
+        assert not host.mounts()
+        admit_only(story, *ports_names_in(host.log_tail(1)))
+    assert host.mounts()
+
+
+def test_a_machine_that_has_tested_the_array_as_it_formatted_needs_neither(cast, tmp_path):
+    name = NAME.format("kvm1")
+    admitted = [f"--admit={name}", f"--admit={name}:observer"]
+    san = cast.enter_context(San(tmp_path / "san", size="2G", arguments=admitted))
+    host = Machine("kvm1", san.urls[0], tmp_path / "kvm1", "kvm1")
+    cast.callback(host.remove)
+    subprocess.run([host.program, "format", host.url, "--skip-qualify", "--initiator-name", name], check=True)
+    assert host.mounts()
+
+
+@pytest.mark.parametrize("array", ["nexus", "name", "initiator"])
+def test_a_daemon_that_is_replaced_tests_the_array_with_its_own_key(make_story, array):
+    """The note is removed, since an earlier release has left none."""
+    story = make_story(array)
+    admit_only(story)
+    host = story.owner()
+    host.options += ["--sessions", "2"]
+    assert host.mounts_once_vouched_for()
+    note, = (host.directory / "disk").glob("*.cleared")
+    note.unlink()
+    host.kill_daemon(RESTART)
+    assert host.mounts()
+    host.stop()
+    assert host.mounts() == (array != "initiator")
+
+
 def test_a_format_that_was_cut_off_makes_nobody_vouch(make_story):
     story = make_story("initiator")
     kill_a_format(story)
@@ -121,7 +219,11 @@ def test_only_an_array_with_one_key_for_a_name_must_admit_another(make_story, ar
     story, name = make_story(array), NAME.format("kvm1")
     story.san.options += [f"--admit={name}", f"--admit={name}:observer"]
     story.san.restart()
-    command = [story.owner().program, "format", story.urls[0], "--force", "--skip-qualify", "--initiator-name", name]
+    machine = story.owner(story.urls[:1])
+    machine.options += ["--sessions", "1"]
+    assert machine.mounts_once_vouched_for()
+    machine.stop()
+    command = [machine.program, "format", story.urls[0], "--force", "--skip-qualify", "--initiator-name", name]
     done = subprocess.run(command, stderr=subprocess.PIPE, text=True, check=False)
     assert (done.returncode != 0) == (array == "initiator"), done.stderr
     if array == "initiator":
