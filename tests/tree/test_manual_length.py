@@ -8,34 +8,40 @@ import pytest
 from processes import ROOT
 
 BUDGETS = {
-    "CHANGELOG.md": 3500,
-    "CONTRIBUTING.md": 660,
-    "README.md": 1140,
-    "SECURITY.md": 300,
-    "docs/architecture.md": 3750,
-    "docs/array-freedoms.md": 3100,
-    "docs/burn-in.md": 680,
-    "docs/backups.md": 2050,
-    "docs/filesystem.md": 1370,
-    "docs/format.md": 7650,
-    "docs/guests.md": 2680,
-    "docs/guide.md": 3120,
-    "docs/known-issues.md": 5570,
-    "docs/moving.md": 620,
-    "docs/operations.md": 1150,
-    "docs/own-storage.md": 750,
-    "docs/performance.md": 1630,
-    "docs/proxmox.md": 670,
-    "docs/reference.md": 3450,
-    "docs/repair.md": 1540,
-    "docs/runbook.md": 540,
-    "docs/san.md": 1850,
-    "docs/snapshots.md": 850,
-    "docs/storage.md": 3470,
-    "docs/takeover.md": 970,
-    "docs/testing.md": 1380,
-    "docs/tenants.md": 760,
+    "CHANGELOG.md": 1470,
+    "CONTRIBUTING.md": 560,
+    "README.md": 1100,
+    "SECURITY.md": 280,
+    "docs/architecture.md": 3400,
+    "docs/array-freedoms.md": 2100,
+    "docs/backups.md": 1200,
+    "docs/burn-in.md": 530,
+    "docs/clouds.md": 260,
+    "docs/encryption.md": 280,
+    "docs/filesystem.md": 910,
+    "docs/format.md": 6610,
+    "docs/from-vmware.md": 240,
+    "docs/guests.md": 2260,
+    "docs/guide.md": 2750,
+    "docs/known-issues.md": 3850,
+    "docs/moving.md": 520,
+    "docs/operations.md": 1020,
+    "docs/own-storage.md": 650,
+    "docs/performance.md": 1700,
+    "docs/proxmox.md": 610,
+    "docs/reference.md": 3360,
+    "docs/repair.md": 1450,
+    "docs/restore-a-file.md": 240,
+    "docs/runbook.md": 620,
+    "docs/san.md": 1210,
+    "docs/second-site.md": 270,
+    "docs/snapshots.md": 650,
+    "docs/storage.md": 3280,
+    "docs/takeover.md": 930,
+    "docs/tenants.md": 650,
+    "docs/testing.md": 1260,
 }
+WHOLE_MANUAL = 45_000
 
 
 def test_every_page_has_a_budget():
@@ -47,3 +53,7 @@ def test_every_page_has_a_budget():
 def test_a_page_is_within_its_budget(page):
     words = len((ROOT / page).read_text().split())
     assert words <= BUDGETS[page]
+
+
+def test_the_whole_manual_is_within_its_budget():
+    assert sum(len((ROOT / page).read_text().split()) for page in BUDGETS) <= WHOLE_MANUAL
