@@ -692,3 +692,4 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A starved host blamed the array](a-starved-host-blames-the-array.md)
 - [Our own look kept a guest's old socket open](our-look-keeps-a-socket-open.md)
 - [A rescuer left with an orphan's lease, and nobody swept](a-rescuer-leaves-an-orphan-unswept.md)
+- [A write got ENOSPC although destroyed regions had free blocks](a-write-is-refused-beside-wiped-regions.md)

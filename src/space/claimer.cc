@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "claim/damage_watch.h"
 
 namespace atsfs {
 namespace {
@@ -141,7 +142,10 @@ Task<Status> Claimer::search_and_judge() {
       outlook.is_sure && outlook.free_blocks <= 0 && guard("slots_can_show_a_full_volume");
   if (is_counted_as_full || findings.passed == session_.geometry().regions) lap.inquiry = inquiry;
   lap.regions += findings.passed;
-  const bool may_have_space = more_to_come || findings.free_elsewhere;
+  bool may_have_space = more_to_come || findings.free_elsewhere;
+  DamageWatch* const watch = session_.damage_watch();
+  if (!may_have_space && findings.damaged && watch && guard("no_space_waits_for_mending"))
+    may_have_space = co_await watch->await_news(*findings.damaged, watch->deadline());
   if (may_have_space || (!is_counted_as_full && lap.regions < session_.geometry().regions)) {
     if (!may_have_space) lap_ = lap;
     set_hungry(true);

@@ -34,7 +34,10 @@ Task<Result<Findings>> read_regions(HostSession& session, const Registry& regist
     auto bytes = sector_at(table, step);
     auto region = decode<RegionRecord>(bytes, geometry, geometry.region(index));
     findings.free_elsewhere |= is_unreadable(bytes);
-    if (!region) continue;
+    if (!region) {
+      findings.damaged = geometry.region(index);
+      continue;
+    }
     uint32_t free_blocks = geometry.region_blocks - region->record.used.count();
     if (auto ours = regions.all().find(index); ours != regions.all().end()) {
       findings.free_elsewhere |= !ours->second->is_owned() || ours->second->free_blocks() > 0;
@@ -61,6 +64,7 @@ Task<Result<Findings>> search_regions(HostSession& session, const Registry& regi
     CO_ASSIGN(const Findings part,
               co_await read_regions(session, registry, regions, next, count, Lane::metadata));
     findings.free_elsewhere |= part.free_elsewhere;
+    if (part.damaged) findings.damaged = part.damaged;
     for (const Candidate& candidate : part.candidates) {
       if (findings.candidates.size() < max_candidates) findings.candidates.push_back(candidate);
     }

@@ -16,6 +16,7 @@ struct Candidate {
 struct Findings {
   std::vector<Candidate> candidates;  // best last. None means that the whole reach was read.
   bool free_elsewhere = false;        // a region that we cannot have may have free blocks
+  std::optional<Sector> damaged;      // a record that could not be decoded
   uint32_t passed = 0;  // regions before the last read of a search, or all if it found nothing
 };
 

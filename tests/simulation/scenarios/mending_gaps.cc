@@ -26,6 +26,24 @@ SCENARIO(df_is_right_or_unknown_beside_destroyed_slots_and_regions) {
   site.finish();
 }
 
+// No host has a claim there, so only the search for space meets the damage.
+SCENARIO(a_write_waits_for_the_free_blocks_of_destroyed_regions) {
+  Stage stage(with_menders(seed));
+  for (const size_t host : {0, 1, 2})
+    require(stage.cluster.unmount(host).has_value(), "progress", "an unmount failed");
+  const Sector page = mend::page_of(stage.cluster.geometry().region({page_sectors}));
+  destroy(stage.referee, {page.value, page_sectors}, all_harms[seed % 3]);
+  stage.mount(0);
+  stage.referee.note_scarcity();
+  CheckedFile& file = stage.create(0, "large");
+  Status status;
+  for (uint64_t block = 0; status; ++block)
+    status = stage.cluster.run(file.write(block * block_bytes, page_bytes));
+  require(failed_with(status, Code::no_space) && is_mended(stage.cluster, page), "P7",
+          "with free blocks in destroyed regions, a write got: {}", status.error().message);
+  stage.finish();
+}
+
 // Its mender dies too, so nobody remembers that the slots were not counted.
 SCENARIO(df_is_right_or_unknown_on_a_host_that_mounts_between_two_mendings) {
   Site site(seed);
