@@ -83,7 +83,7 @@ bool Filler::is_due() const {
 bool Filler::should_drop(RegionIndex index) const {
   const Incarnation self = session_.self();
   const bool is_needed = heartbeat_.bulletin().hungry || is_any_peer_hungry(registry_, self) ||
-                         is_wanted_by_peer(registry_, self, index);
+                         regions_wanted_by_peers(registry_, self).contains(index);
   return is_needed && guard("filler_gives_way");
 }
 

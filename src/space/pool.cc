@@ -119,12 +119,17 @@ std::unique_ptr<Loan> Pool::lend_any() {
   return std::make_unique<Loan>(session_, regions_, region);
 }
 
+Pool::PeersNeeds Pool::peers_needs() const {
+  return {is_any_peer_hungry(registry_, session_.self()),
+          regions_wanted_by_peers(registry_, session_.self())};
+}
+
 // The ready blocks that are left are kept for small writes, which cannot do without.
 RegionPointer Pool::region_to_lend() const {
   if (stock_.ready > depth_.blocks() / 2) return nullptr;
-  const bool famine = is_any_peer_hungry(registry_, session_.self());
+  const PeersNeeds peers = peers_needs();
   for (const auto& [index, region] : regions_.all()) {
-    if (is_in_pool(*region) && region->is_worth_zeroing() && !should_give_back(*region, famine)) {
+    if (is_in_pool(*region) && region->is_worth_zeroing() && !should_give_back(*region, peers)) {
       return region;
     }
   }
@@ -211,13 +216,14 @@ void Pool::take_stock() {
 
 // No zeroing begins in a region that should go, so it soon falls idle and can.
 void Pool::tend_regions() {
-  const bool famine = is_any_peer_hungry(registry_, session_.self()) && guard("feed_hungry_peers");
-  if (famine) claimer_.note_crowded();
+  PeersNeeds peers = peers_needs();
+  peers.famine = peers.famine && guard("feed_hungry_peers");
+  if (peers.famine) claimer_.note_crowded();
 
   std::vector<RegionPointer> leaving, dirty;
   for (const auto& [index, region] : regions_.all()) {
     if (!is_in_pool(*region)) continue;
-    if (!should_give_back(*region, famine)) {
+    if (!should_give_back(*region, peers)) {
       if (region->is_worth_zeroing() && !region->stays_dirty) dirty.push_back(region);
     } else if (region->is_idle()) {
       (region->stays_dirty ? stock_.kept_dirty : stock_.held) -= region->free_blocks();
@@ -242,15 +248,18 @@ Duration Pool::least_stay() const {
   return session_.beat_interval() / 2 / std::max(hungry_peers(registry_, session_.self()), 1);
 }
 
-bool Pool::should_give_back(const HeldRegion& region, bool famine) const {
-  const bool may_leave_early = famine && waiters_.count == 0;
+bool Pool::should_give_back(const HeldRegion& region, const PeersNeeds& peers) const {
+  const bool may_leave_early = peers.famine && waiters_.count == 0;
+  const bool is_asked_for =
+      peers.wanted.contains(region.index()) || (may_leave_early && region.free_blocks() > 0);
+  if (!is_asked_for && !is_surplus(region)) return false;
   const Duration stay = may_leave_early ? least_stay() : session_.beat_interval() / 2;
   if (heartbeat_.healthy_time() - region.claimed_at < stay) return false;
-  if (is_wanted_by_peer(registry_, session_.self(), region.index()) ||
-      (famine && region.free_blocks() > 0 && waiters_.count == 0)) {
-    reached("region_given_back_on_request");
-    return true;
-  }
+  if (is_asked_for) reached("region_given_back_on_request");
+  return true;
+}
+
+bool Pool::is_surplus(const HeldRegion& region) const {
   if (region.stays_dirty) return false;
   // The claimer would only take it again for the writes that wait, and its zeroing would be wasted.
   const uint64_t wanted =

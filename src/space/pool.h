@@ -60,12 +60,20 @@ class Pool {
     uint64_t held = 0, ready = 0, kept_dirty = 0;
   };
 
+  // What the slots say, gathered once for a walk over the regions.
+  struct PeersNeeds {
+    bool famine = false;
+    std::set<RegionIndex> wanted;
+  };
+
+  PeersNeeds peers_needs() const;
   RegionPointer region_to_lend() const;
   Task<> run();
   void take_stock();
   void tend_regions();
   Duration least_stay() const;
-  bool should_give_back(const HeldRegion& region, bool famine) const;
+  bool should_give_back(const HeldRegion& region, const PeersNeeds& peers) const;
+  bool is_surplus(const HeldRegion& region) const;
   Task<> release(RegionPointer region);
 
   HostSession& session_;

@@ -1,7 +1,5 @@
 #include "space/search.h"
 
-#include <set>
-
 #include "base/hooks.h"
 #include "space/reserve.h"
 
@@ -13,12 +11,8 @@ constexpr uint32_t max_read_regions = 1024;
 constexpr size_t max_candidates = 16;
 
 // A host that is past its grace would not take what it asked for, and may be there for long.
-template <typename Predicate>
-int peers_that_ask(const Registry& registry, Incarnation self, Predicate asks) {
-  return std::ranges::count_if(registry.peers(), [&](const Peer& peer) {
-    return peer.is_live() && peer.slot != self.slot && asks(peer.record.bulletin) &&
-           !registry.is_past_its_grace(peer);
-  });
+bool may_ask(const Registry& registry, Incarnation self, const Peer& peer) {
+  return peer.is_live() && peer.slot != self.slot && !registry.is_past_its_grace(peer);
 }
 
 }  // namespace
@@ -28,7 +22,9 @@ Task<Result<Findings>> read_regions(HostSession& session, const Registry& regist
                                     Lane lane) {
   const Geometry& geometry = session.geometry();
   CO_ASSIGN(Bytes table, co_await session.read_table(geometry.region(first), count, lane));
+  const std::set<RegionIndex> wanted = regions_wanted_by_peers(registry, session.self());
   Findings findings;
+  findings.candidates.reserve(count);
   for (uint32_t step = 0; step < count; ++step) {
     const RegionIndex index = first + step;
     auto bytes = sector_at(table, step);
@@ -39,7 +35,7 @@ Task<Result<Findings>> read_regions(HostSession& session, const Registry& regist
     if (auto ours = regions.all().find(index); ours != regions.all().end()) {
       findings.free_elsewhere |= !ours->second->is_owned() || ours->second->free_blocks() > 0;
     } else if (free_blocks > 0 && regions.is_claimable(index, region->record) &&
-               !is_wanted_by_peer(registry, session.self(), index)) {
+               !wanted.contains(index)) {
       findings.candidates.push_back({index, free_blocks, region->record.zeroed});
       std::ranges::copy(bytes, findings.candidates.back().bytes.begin());
     } else {
@@ -93,11 +89,13 @@ std::vector<Candidate> reserve_among(std::span<const Candidate> candidates, size
   return reserve;
 }
 
-bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index) {
-  auto asks = [&](const Bulletin& bulletin) {
-    return std::ranges::count(bulletin.wanted, index) > 0;
-  };
-  return peers_that_ask(registry, self, asks) > 0;
+std::set<RegionIndex> regions_wanted_by_peers(const Registry& registry, Incarnation self) {
+  std::set<RegionIndex> wanted;
+  for (const Peer& peer : registry.peers()) {
+    const std::vector<RegionIndex>& its = peer.record.bulletin.wanted;
+    if (!its.empty() && may_ask(registry, self, peer)) wanted.insert(its.begin(), its.end());
+  }
+  return wanted;
 }
 
 bool is_any_peer_hungry(const Registry& registry, Incarnation self) {
@@ -105,7 +103,9 @@ bool is_any_peer_hungry(const Registry& registry, Incarnation self) {
 }
 
 int hungry_peers(const Registry& registry, Incarnation self) {
-  return peers_that_ask(registry, self, std::mem_fn(&Bulletin::hungry));
+  return std::ranges::count_if(registry.peers(), [&](const Peer& peer) {
+    return peer.record.bulletin.hungry && may_ask(registry, self, peer);
+  });
 }
 
 std::vector<RegionIndex> offered_regions(const Registry& registry, const Geometry& geometry) {

@@ -2,6 +2,8 @@
 // nothing.
 #pragma once
 
+#include <set>
+
 #include "space/regions.h"
 
 namespace atsfs {
@@ -48,7 +50,7 @@ Task<Result<Findings>> read_regions(HostSession& session, const Registry& regist
 std::vector<Candidate> reserve_among(std::span<const Candidate> candidates, size_t most = SIZE_MAX);
 
 // What the slots say.
-bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index);
+std::set<RegionIndex> regions_wanted_by_peers(const Registry& registry, Incarnation self);
 bool is_any_peer_hungry(const Registry& registry, Incarnation self);
 int hungry_peers(const Registry& registry, Incarnation self);
 std::vector<RegionIndex> offered_regions(const Registry& registry, const Geometry& geometry);
