@@ -8,6 +8,9 @@ namespace atsfs {
 namespace {
 
 constexpr uint32_t max_claims = 8;
+// Each claim wakes the core several times, and first writes wait while it is awake. So where
+// regions have few free blocks, several are claimed at once: see journal/cold-tail.md.
+constexpr uint64_t share_claimed_together = 16;
 constexpr Duration candidate_life = 1s;
 constexpr Duration crowded_rest = 60s;
 constexpr uint32_t max_beats_without_reserve = 30;
@@ -35,6 +38,7 @@ void Claimer::note_crowded() { crowded_until_ = heartbeat_.healthy_time() + crow
 void Claimer::top_up(uint64_t held, uint64_t wanted) {
   if (waiters_.count == 0) set_hungry(false);
   if (lives_on_crumbs_) wanted = std::min(wanted, blocks_held_in_crumbs);
+  if (held + blocks_coming_ < wanted) wanted += wanted / share_claimed_together;
   wanted = std::max<uint64_t>(is_crowded() ? 0 : wanted, waiters_.count);
   if (session_.runtime().now() - candidates_found_at_ > candidate_life) candidates_.clear();
   while (held + blocks_coming_ < wanted && running_ < (lives_on_crumbs_ ? 1 : max_claims)) {
