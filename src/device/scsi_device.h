@@ -114,6 +114,9 @@ class ScsiDevice final : public Device {
   // scsi_device_cache.cc
   // It leaves `content` in `extent`, or zeros if that is empty.
   Task<Result<Reply>> run_durably(Command change, Route route, Extent extent, Buffers content);
+  // False if anything was unusual. Each must then be sent again, by itself.
+  Task<Result<bool>> zero_with_one_flush(std::span<const Extent> extents, Lane lane);
+  Task<Status> zero_unflushed(Extent extent, Lane lane, bool& are_all_good);
   Task<bool> is_on_lun(Extent extent, Buffers content, Lane lane);
   Task<Status> send_flush(Route route);
   Task<Status> flush_a_change(Route route);

@@ -50,6 +50,27 @@ Task<Result<Reply>> ScsiDevice::run_durably(Command change, Route route, Extent 
   }
 }
 
+Task<Result<bool>> ScsiDevice::zero_with_one_flush(std::span<const Extent> extents, Lane lane) {
+  std::list<RecentChanges::Change> changes;
+  for (const Extent extent : extents) changes.emplace_back(recent_, the_core, extent);
+  const Disturbances before = paths_.links().disturbances();
+  bool are_all_good = true;
+  TaskGroup commands(runtime_);
+  for (const Extent extent : extents) commands.spawn(zero_unflushed(extent, lane, are_all_good));
+  CO_TRY(co_await commands.join());
+  if (!are_all_good) co_return false;
+  if (!guard("change_without_fua_is_flushed")) co_return true;
+  CO_TRY(co_await flush_a_change(lane));
+  co_return paths_.links().disturbances() == before || !guard("flush_must_cover_its_change");
+}
+
+Task<Status> ScsiDevice::zero_unflushed(Extent extent, Lane lane, bool& are_all_good) {
+  const bool unmaps = lun_.traits().zeroing == Zeroing::unmapping_write_same;
+  CO_ASSIGN(const Reply reply, co_await run(scsi::write_zeros(extent, unmaps), lane));
+  are_all_good &= reply.outcome == Outcome::good;
+  co_return ok();
+}
+
 Task<bool> ScsiDevice::is_on_lun(Extent extent, Buffers content, Lane lane) {
   Bytes expected(total_bytes(content)), found;
   gather(content, expected);
