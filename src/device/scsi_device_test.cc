@@ -163,6 +163,47 @@ TEST(Zeroing, NeighboursShareACommand) {
   EXPECT_EQ(rig.count("alpha", Operation::unmap), 0u);
 }
 
+// Sixteen sectors with gaps between them. `upset` may act while the first flush is held.
+bool scattered_zeros_are_durable(DeviceRig& rig, const std::function<void()>& upset) {
+  Device& device = rig.join("alpha", alpha_key);
+  EXPECT_TRUE(rig.world.run(rig.fill(device, {{10}, 32}, 9)));
+  std::vector<Extent> extents;
+  for (uint64_t sector = 10; sector < 42; sector += 2) extents.push_back({{sector}, 1});
+  rig.hold_next(Operation::flush, Effect::hold_inside, "alpha");
+  const auto zeroed = rig.start(device.zero(extents, Lane::background));
+  upset();
+  rig.release_everything();
+  rig.world.run_for(1s);
+  EXPECT_TRUE(zeroed->value());
+  rig.array.drop_cache();
+  return std::ranges::all_of(extents, [&](Extent extent) {
+    return rig.on_medium(extent.first.value) == 0 && rig.on_medium(extent.first.value + 1) == 9;
+  });
+}
+
+TEST(Zeroing, ScatteredBlocksShareAFlush) {
+  expect_guarded("change_without_fua_is_flushed", [] {
+    DeviceRig rig;
+    return scattered_zeros_are_durable(rig, [] {}) && rig.count("alpha", Operation::flush) == 2;
+  });
+}
+
+TEST(Zeroing, ABatchThatIsLostBeforeItsFlushIsSentAgain) {
+  expect_guarded("flush_must_cover_its_change", [] {
+    DeviceRig rig({.login_attention = false});
+    return scattered_zeros_are_durable(rig, [&] { rig.array.power_cut(lose_everything); });
+  });
+}
+
+TEST(Zeroing, ABatchFailsIfOneOfItsCommandsKeepsFailing) {
+  DeviceRig rig;
+  Device& device = rig.join("alpha", alpha_key);
+  rig.array.inject({.effect = Effect::medium_error,
+                    .scope = {.operations = {Operation::write_same}, .sectors = san::SectorRange{12, 1}}});
+  const std::vector<Extent> extents{{{10}, 1}, {{12}, 1}, {{14}, 1}};
+  EXPECT_FALSE(rig.world.run(device.zero(extents, Lane::background)));
+}
+
 TEST(Unmapping, ScatteredBlocksShareOneCommand) {
   DeviceRig rig;
   Device& device = rig.open("alpha");
