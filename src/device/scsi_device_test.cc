@@ -198,8 +198,9 @@ TEST(Zeroing, ABatchThatIsLostBeforeItsFlushIsSentAgain) {
 TEST(Zeroing, ABatchFailsIfOneOfItsCommandsKeepsFailing) {
   DeviceRig rig;
   Device& device = rig.join("alpha", alpha_key);
-  rig.array.inject({.effect = Effect::medium_error,
-                    .scope = {.operations = {Operation::write_same}, .sectors = san::SectorRange{12, 1}}});
+  rig.array.inject(
+      {.effect = Effect::medium_error,
+       .scope = {.operations = {Operation::write_same}, .sectors = san::SectorRange{12, 1}}});
   const std::vector<Extent> extents{{{10}, 1}, {{12}, 1}, {{14}, 1}};
   EXPECT_FALSE(rig.world.run(device.zero(extents, Lane::background)));
 }
