@@ -155,6 +155,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [The flat path: from a worker's request to the array and back](flat-path.md)
 - [A thread that wakes is cold](cold-wake.md)
 - [What limits large requests and a busy host's first writes](busy-rates.md)
+- [What the slowest first writes wait for](cold-tail.md)
 - [Convoys, and blocks and journal room that are lent ahead](lending.md)
 - [Workers flush their own writes](workers-flushes.md)
 - [Workers on kernel devices](kernel-workers.md)

@@ -81,4 +81,4 @@ The rise from 1.26 to 1.44 probably came with the ring proxies, which the older 
 No write waited for space. A first write cost 5.6 commands with the claims and zeroing, and the typical one took 791 us against 569.
 
 By arithmetic, over 1% of those writes miss a page of the map, and so take two round trips. A guest's map is read ahead only after its first miss.
-[A patch](patches/read-ahead-at-a-first-write.patch) begins that at its first write. It changes the course of one seed in ten, so it needs the simulation's whole campaign, which it has not had.
+It now begins at its first write: [the trace](cold-tail.md) found that 0.7% missed.
