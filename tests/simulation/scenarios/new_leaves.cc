@@ -29,6 +29,29 @@ SCENARIO(a_new_leaf_or_map_block_costs_no_round_trip) {
   stage.finish();
 }
 
+SCENARIO(a_guests_map_is_read_before_a_write_misses_it) {
+  constexpr ThreadId worker{1};
+  constexpr LogicalBlock far{in_next_group};
+  Stage stage(with_workers(seed));
+  CheckedFile& first = stage.create(0, "image");
+  for (uint64_t block : {uint64_t(0), in_next_group})
+    stage.must(first.write(block * block_bytes, page_bytes));
+  stage.must(first.close());
+  CheckedFile& image = stage.open(1, "image");
+  stage.must(image.set_access(Access::exclusive));
+  stage.wait_until([&] { return stage.life(1).volume().can_use(worker); }, "a worker's session");
+  image.use_thread(the_core);
+  stage.must(image.write(0, page_bytes));
+  stage.cluster.run_for(1s);
+  auto is_loaded = [&] { return image.handle().image().content()->map()->is_loaded(far); };
+  require(!is_loaded(), "progress", "a write that no worker serves read the whole map");
+  image.use_thread(worker);
+  stage.must(image.write(0, page_bytes));
+  stage.cluster.run_for(1s);
+  require(is_loaded(), "progress", "a guest's next write would wait for a page of the map");
+  stage.finish();
+}
+
 SCENARIO(a_write_past_the_end_takes_two_round_trips) {
   constexpr Duration round_trip = 10ms;
   ClusterOptions options = small_cluster(seed, 1);
