@@ -25,7 +25,7 @@ from stored_tenant import BACKUP_DIRECTORY, BACKUP_VOLUME
 from stored_volumes import (DISCARDED, FIRST, FOLDER, FULL, FULL_SIZE, OVERWRITE, SECOND, SIZE, VOLUMES, StoredVolume,
                             filling, unsettled)
 
-COMMITS = {"0.4": "74c6d2d4"}  # the earlier releases are named by theirs
+COMMITS = {"0.4": "8b4356e5"}  # the earlier releases are named by theirs
 
 
 def fill(lab: Lab, volume: StoredVolume) -> None:
