@@ -12,3 +12,6 @@ A false alarm of the simulation. Open: D443.
 **Fix.** None was tried. To add every such fault would loosen the allowance of takeovers too, which share the list.
 
 **Test.** Seed 1172305422 shows it in a5c2054a. It is another run now.
+
+**Again, after an eviction.** In seed 375447163 of 8b4356e5, h1 reset the LUN to mend the slots, and was evicted 23 ms later. h2 began afresh, with its own reset.
+The excuse counts lives that crashed or unmounted meanwhile, and not those that were taken over. The checker was left as it is.
