@@ -29,7 +29,8 @@ class Churn:
         hot = random.Random(self.number).sample(range(GUESTS_BLOCKS, self.template_blocks), self.blocks * 3 // 2)
         dice = random.Random(f"{self.number} {day}")
         # Half of the writes go to an eighth of a block, so that days also overwrite each other.
-        return [block * PAGES_PER_MIB + int(dice.random() ** 3 * PAGES_PER_MIB) for block in dice.sample(hot, self.blocks)]
+        blocks = dice.sample(hot, self.blocks)
+        return [block * PAGES_PER_MIB + int(dice.random() ** 3 * PAGES_PER_MIB) for block in blocks]
 
 
 class Clone(Disk):

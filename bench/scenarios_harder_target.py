@@ -112,12 +112,12 @@ class Estate(ExitStack):
 
     def rest(self) -> float:
         """Until the last day has been packed. Returns the commands a second that are left."""
-        end = time.monotonic() + LONGEST_REST_SECONDS
+        end = time.monotonic() + self.contest.scaled(LONGEST_REST_SECONDS, 0)
         while True:
             with metered(self.subject) as cost:
                 time.sleep(self.contest.scaled(2, 0.2))
             rate = cost["commands"] / cost["seconds"]
-            if rate < RESTING_COMMANDS_PER_HOST * self.site.hosts or time.monotonic() > end or self.contest.options.quick:
+            if rate < RESTING_COMMANDS_PER_HOST * self.site.hosts or time.monotonic() > end:
                 return rate
 
     def streams(self, flooding: bool) -> Streams:
@@ -203,7 +203,7 @@ class Night(ExitStack):
     def check(self) -> Figures:
         """Guests have written to the disks since, so a restored one is compared with its week."""
         files = self.status()["files"]
-        done = [self.subject.path("vms", self.leader) / os.path.basename(file["path"]) for file in files if file["last_good"]]
+        done = [Path(file["path"]) for file in files if file["last_good"]]
         failed = [file for file in files if file["problem"]]
         if failed:
             self.estate.contest.say(f"a backup has failed: {json.dumps(failed[0])}")

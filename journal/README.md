@@ -69,6 +69,7 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [Takeovers share a reset, and sessions outlive it](taking-over-together.md)
 - [Silent hosts are suspended, and can come back](suspension.md)
 - [The bad days on real processes](bad-days.md)
+- [The harder target, all together](the-harder-target.md)
 - [Tickets: one rule for stale guests](tickets.md)
 - [Freeing has a pace, and shares its visits](freeing-pace.md)
 

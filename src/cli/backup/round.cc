@@ -74,7 +74,7 @@ class RoundWork {
     }
     has_surveyed_ = true;
     meter_.expect(files);
-    // Our own guests first, since no other host can freeze them, or take their snapshots as cheaply.
+    // Our own guests first, since no other host can freeze them, or snapshot them as cheaply.
     // For the rest, the hosts begin at different places.
     const auto others = std::ranges::partition(waiting_, [&](const Group* group) {
       return group->runs ? group->vm->host == volume_->host
