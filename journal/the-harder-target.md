@@ -57,7 +57,7 @@ A disk that is being written costs a read and a compare-and-write each second, f
 At three requests a second for each disk, that is 0.4 commands a request, or a fifth of the array. A longer period would break the promise that `stat` lags by 2 s at most.
 Keeping the inode from the last second would save the read. It was not built.
 
-**One disk's backup costs over 700 reads, nearly all for names.** The command and its `atsfs send` walk the disk's path some 40 times, and the kernel may cache no step.
+**One disk's backup costs over 700 reads, nearly all for names.** The command and its `atsfs send` walk the disk's path some 35 times, and the kernel may cache no step.
 The scheduler holds back a chore's data, but never a lookup. So 960 workers fill the array's queue, and the floods' brake cannot empty it.
 The cure is to pass descriptors in place of paths, and to charge a chore for its metadata. Neither was built (D790).
 
@@ -73,7 +73,7 @@ Now a host begins with the disks that it holds. Once it has met a few that are d
 The two changes were not measured apart. With four hosts the order must be most of it, since all the vain looks were only 1,500.
 A host still opens, on each pass, the disks of VMs that it leaves to their own hosts. The benchmark has no libvirt, so it does not show that.
 
-**`ls -l` takes about ten round trips for a disk that another host writes,** and four for one of its own.
+**`ls -l` takes about ten round trips for a disk that another host writes,** and about half of that for one of its own.
 A size that was synced may be only in the writer's journal, so `stat` reads that host's slot and journal, one file after another.
 Reading ahead for the whole listing would answer a later `stat` from memory, which P3 forbids. We left it (D791). `atsfs ls` reads the tables in bulk.
 
