@@ -111,7 +111,8 @@ To refuse both would leave only `--unchecked`, which admits B too, and every oth
 This was L330, and a choice, not a proof. [It is now refused](bugs/reader-needed-no-ticket.md). Two rests are L331.
 
 **`loadvm`.** In history A a guest boots on a base, and runs. In B it boots, and the monitor's `loadvm` then gives it memory from before that base was changed. The store of that memory can be on other storage, and QEMU neither reopens nor locks the base again.
-So the daemon gets the same open, the same lock, and then reads. `-loadvm` on the command line could be refused, but the monitor's would remain, and libvirt's reverts use both.
+So the daemon gets the same open, the same lock, and then reads. `-loadvm` on the command line could be refused, but no ticket is kept with such memory, and the monitor's would remain.
+libvirt's hook does refuse a revert, by the mark in the snapshot's XML, if libvirt starts a QEMU with that memory, as 9.0 does. An earlier release's mark says nothing of bases.
 **It assumes** that the daemon does not read QEMU's monitor.
 
 **A snapshot that is made again.** A bare guest writes nothing on the volume, and its overlay names `IMAGE@NAME`. That snapshot is deleted while the guest is saved, and another gets its name.

@@ -16,6 +16,12 @@ any file of a guest that writes nothing on that volume, a base that `--last` or 
 The file is judged at the lock that keeps writers out, or with no locks at the seek of the switchover. A guest that loads its state makes neither, so it is judged as it opens the file.
 QEMU takes up a base before the disk above it, so a refusal first looks for tickets that have come with the connection.
 
+An independent test of the fix found three more ways, which are closed:
+
+- **libvirt's revert to an internal snapshot** ran on a changed base. `prepare` now judges the mark in the snapshot's XML, and `started` refuses if QEMU brings memory.
+- **Proxmox does not say which VM is starting,** so a neighbour's boot renewed the note of a shared read-only disk under a sleeper. A note is now kept while any hibernated VM has that disk.
+- **The start after a rollback** renewed the note of a read-only overlay. It now gets a word only if the snapshot's own list holds.
+
 **Not chosen.**
 
 - The reviewer's bit in the ticket, by which `--last` would refuse. An unlisted file is now refused at the arrival, which needs no bit and no change of the lease.

@@ -9,10 +9,12 @@
 | A snapshot's memory | The follower stamps it before it marks the domain anew, so no later XML exists yet. |
 | Of a guest that only reads the volume | The daemon notes the file as QEMU gives up its lock against writers. |
 | Of a guest with only sockets | No daemon hears of it. The hook checks the mark's ticket and then takes its word back, so only the ticket in the guest's own memory counts. |
-| One that root cannot write, or that an older daemon did not note | It is refused. `atsfs handoff IMAGE --here --unchecked` is the way on. |
-| An earlier release's | It passes if its XML has the first length, as before. [That is what is left](../what-no-host-can-cure.md#a-save-of-an-earlier-release-that-has-been-given-a-later-xml). |
+| One that root cannot write | It is refused. `atsfs handoff IMAGE --here --unchecked` is the way on. |
+| An earlier release's, or made while its daemon still runs | It passes if its XML has the first length, as before. [That is what is left](../what-no-host-can-cure.md#a-save-of-an-earlier-release-that-has-been-given-a-later-xml). |
 
 We had declined to stamp a snapshot's memory, since that comes after `virsh` has returned. A copy that is made within that tenth of a second has no stamp, and is now refused, which is the safe side.
+
+An independent test found that the first version refused every save between the package's installation and the daemon's reload. A mark now asks for a stamp only once the daemons note saves.
 
 **Cost.** A domain's XML is 2 KiB shorter. A guest that was saved with no driver for its socket needs `--unchecked`, unless it also has a file on a volume.
 

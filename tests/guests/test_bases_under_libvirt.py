@@ -95,6 +95,23 @@ def test_so_is_one_whose_overlay_is_on_the_same_volume(make_site):
     assert f"{site.volume}/disk: it has changed since" in host.attempt("restore", saved).stderr
 
 
+def test_so_is_the_memory_of_an_internal_snapshot(make_site):
+    site = make_site(hosts=1)
+    host, = site.hosts
+    host.virsh("define", site.xml(host, create_overlay(site)))
+    host.virsh("start", "vm")
+    wait_until_its_base_is_marked(host)
+    host.virsh("snapshot-create-as", "vm", "one")
+    host.virsh("snapshot-revert", "vm", "one", "--running")
+    host.virsh("destroy", "vm")
+    change_once_free(site)
+    assert "has changed since" in host.attempt("snapshot-revert", "vm", "one", "--running").stderr
+    host.virsh("start", "vm")
+    host.virsh("destroy", "vm")
+    site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
+    host.virsh("snapshot-revert", "vm", "one", "--running")
+
+
 def test_so_is_one_that_only_reads_a_disk(make_site):
     site = make_site()
     (first, second), saved = site.hosts, site.scratch / "saved"

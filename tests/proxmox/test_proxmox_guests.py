@@ -199,6 +199,35 @@ def test_a_guest_that_only_reads_the_storage_needs_nothing_added_by_hand(cast, k
     assert (vm.start(here, *LOADSTATE).status() == "ended") == (kind != "ISO")
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_neighbours_boot_does_not_vouch_for_a_sleeper_on_their_read_only_disk(cast, is_written):
+    node = Site(cast, hosts=1).nodes[0]
+    shared = node.allocate(101)
+    sleeper, owner = Vm(node, 100, shared), Vm(node, 101, shared)
+    for vm in sleeper, owner:
+        vm.config, vm.options = {"scsi0": f"vms:{shared},ro=1"}, ",read-only=on"
+    sleeper.start(node)
+    sleeper.hibernate_to_other_storage()
+    if is_written:
+        write_once_free(node.image(shared))
+    assert owner.start(node).reads("\0", 4096)
+    assert (sleeper.start(node, *LOADSTATE).status() == "ended") == is_written
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_read_only_overlay_is_rolled_back_until_its_backing_file_changes(cast, is_written):
+    node = Site(cast, hosts=1).nodes[0]
+    base, vm = vm_on_an_overlay(node)
+    vm.stop()
+    vm.config["scsi0"], vm.options = vm.config["scsi0"] + ",ro=1", ",read-only=on"
+    vm.start(node)
+    vm.snapshot("one")
+    vm.roll_back("one")
+    if is_written:
+        write_once_free(base)
+    assert (vm.start(node, *LOADSTATE).status() == "ended") == is_written
+
+
 def test_a_rollback_does_not_vouch_for_hibernated_memory(cast):
     vm, here, _ = running_vm(cast)
     vm.snapshot("one")

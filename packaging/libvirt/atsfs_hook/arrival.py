@@ -19,7 +19,7 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from . import definitions
-from .bases import UNPROVEN, objection_to_bases
+from .bases import UNPROVEN, objection_to_bases, objection_to_old_bases
 from .commands import can_migrate, complaint_of
 from .domains import MARK_NAMESPACE, Mark, Process, socket_images, written_images
 from .reverts import objection_to_revert
@@ -192,6 +192,8 @@ def prepare(name: str, domain: Element) -> None:
             complaint_of("handoff", image, "--here", "--cancel")  # so that only the ticket in its memory counts
     if note.get("mark") or note.get("event") == "restore":
         leave_note(name, **take_note(name), mark=note["mark"], is_restored=note["event"] == "restore")
+    if "event" not in note and (objection := objection_to_old_bases(domain)):
+        leave_note(name, **take_note(name), objection_to_memory=objection)
     leave_note(note_of_judgement(domain))
 
 
@@ -205,5 +207,7 @@ def check_started(name: str, xml: bytes, process: Process | None) -> None:
                                        note.get("is_restored", False))
     if process and note.get("unchecked"):
         objection = objection_to_revert(name, process, note["unchecked"])
+    if process and "objection_to_memory" in note and process.brings_memory():
+        sys.exit(note["objection_to_memory"])
     if objection and (not process or process.is_incoming()):
         sys.exit(objection)

@@ -57,6 +57,23 @@ def objection_to(path: str, answer: dict, mark: Mark | None) -> str:
     return "" if seen == str(present.get("written_in", seen)) else f"{path}: it has changed since this guest had it"
 
 
+def with_the_way_on(problem: str, path: str) -> str:
+    return (f"{problem}. If you know that the guest's memory fits the image, first run "
+            f"'atsfs handoff {path} --here --unchecked' here")
+
+
+def objection_to_old_bases(domain: Element) -> str:
+    """For a start that may be a revert, whose XML is the snapshot's. An earlier version's mark says nothing."""
+    mark = Mark.of(domain)
+    for path in backing_files(domain) if mark and mark.bases else ():
+        answer = can_migrate(path, "--from-any")
+        if answer["volume"] is None:
+            return f"{path}: {answer['problem']}"
+        if answer["volume"] and not answer["vouched_for"] and (problem := objection_to(path, answer, mark)):
+            return with_the_way_on(problem, path)
+    return ""
+
+
 def objection_to_bases(domain: Element, mark: Mark | None, process: Process, is_restored: bool) -> str:
     """libvirt names the bases that it has found by itself only once QEMU has started."""
     if not (paths := backing_files(domain)):
@@ -72,6 +89,5 @@ def objection_to_bases(domain: Element, mark: Mark | None, process: Process, is_
         if answer["volume"] in ("", *vouched_for) or process.among(answer["guests"] or []).get("needs_no_ticket"):
             continue
         if problem := objection_to(path, answer, mark):
-            return (f"{problem}. If you know that the guest's memory fits the image, first run "
-                    f"'atsfs handoff {path} --here --unchecked' here")
+            return with_the_way_on(problem, path)
     return ""

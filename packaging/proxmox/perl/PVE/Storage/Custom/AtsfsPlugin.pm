@@ -281,6 +281,12 @@ sub volume_import($class, $scfg, $storeid, $stream, $volname, $format, @rest) {
 
 # Guests
 
+my sub note_boot($volid, $image) {
+    my $has_a_sleeper = sub { PVE::Storage::Custom::Atsfs::Vm::has_a_sleeper($volid) };
+    PVE::Storage::Custom::Atsfs::Tickets::note_boot($image, $has_a_sleeper);
+    return;
+}
+
 my sub prepare_start($storeid, $volname, $vmid, $image) {
     my $source = PVE::Storage::Custom::Atsfs::Vm::source_node();
     my $config = PVE::Storage::Custom::Atsfs::Vm::config($vmid, $source);
@@ -297,11 +303,12 @@ my sub prepare_start($storeid, $volname, $vmid, $image) {
         . "disk or with virtio-scsi-single\n" if $drive && $writer eq 'qemu';
 
     my $is_boot = !$source && !$config->{vmstate};
-    PVE::Storage::Custom::Atsfs::Tickets::note_boot($image)
-        if $is_boot && ($writer eq 'nobody' || may_be_an_overlay($volname));
+    note_boot("$storeid:$volname", $image) if $is_boot && ($writer eq 'nobody' || may_be_an_overlay($volname));
 
     if ($source && $is_new) {
         PVE::Storage::Custom::Atsfs::Tickets::admit_to_new_disk($image);
+    } elsif ($writer eq 'nobody' && $is_boot) {
+        PVE::Storage::Custom::Atsfs::Tickets::admit_to_read_after_a_boot($image);
     } elsif ($writer eq 'nobody') {
         PVE::Storage::Custom::Atsfs::Tickets::admit_to_read($image);
     } elsif ($source) {
@@ -314,10 +321,10 @@ my sub prepare_start($storeid, $volname, $vmid, $image) {
 }
 
 # A guest that runs already, and has no export of a disk, has not been using it.
-my sub prepare_hot_plug($storeid, $vmid, $image) {
+my sub prepare_hot_plug($storeid, $volname, $vmid, $image) {
     return if !PVE::Storage::Custom::Atsfs::Vm::process($vmid);
     return if !PVE::Storage::Custom::Atsfs::Exports::begin($storeid, $image);
-    PVE::Storage::Custom::Atsfs::Tickets::note_boot($image);
+    note_boot("$storeid:$volname", $image);
     PVE::Storage::Custom::Atsfs::Tickets::admit_to_new_disk($image);
     return;
 }
@@ -363,7 +370,7 @@ sub activate_volume($class, $storeid, $scfg, $volname, $snapname = undef, $cache
     my $is_start = $hints && $hints->{'plugin-may-deactivate-volume'};
 
     if (is_disk($volname)) {
-        $is_start ? prepare_start($storeid, $volname, $vmid, $image) : prepare_hot_plug($storeid, $vmid, $image);
+        ($is_start ? \&prepare_start : \&prepare_hot_plug)->($storeid, $volname, $vmid, $image);
     } elsif (is_cloud_init($volname)) {
         set_attribute($image, $REWRITABLE, 1) if !attribute($image, $REWRITABLE);
     } elsif (is_iso($volname)) {

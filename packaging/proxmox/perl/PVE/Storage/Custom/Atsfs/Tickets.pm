@@ -18,9 +18,14 @@ my sub bases_option($image, $attribute) {
     return $list =~ /.[+]/ ? ('--bases', $list) : ();
 }
 
-# A failure only refuses that guest's memory later.
-sub note_boot($image) {
-    eval { set_attribute($image, $STOOD, atsfs('ticket', $image, '--before-start')); 1 } or print {*STDERR} $@;
+# A failure only refuses that guest's memory later. Nothing says which VM is starting, and several
+# may read one disk. So an older note is kept while $is_relied_on says that a hibernated one has it.
+sub note_boot($image, $is_relied_on) {
+    eval {
+        my ($noted, $present) = (attribute($image, $STOOD), atsfs('ticket', $image, '--before-start'));
+        set_attribute($image, $STOOD, $present) if ($noted // q{}) ne $present && !$is_relied_on->();
+        1;
+    } or print {*STDERR} $@;
     return;
 }
 
@@ -44,6 +49,18 @@ sub forget_snapshot($image, $snapname) {
 
 my sub ticket_of_snapshot($image, $snapname) {
     return atsfs('ticket', "$image\@$snapname", bases_option($image, "$STOOD.$snapname"));
+}
+
+# The start after a rollback looks like a boot, and the memory that it may bring is the snapshot's.
+sub admit_to_read_after_a_boot($image) {
+    my ($kind, $snapname) = split q{ }, attribute($image, $NOTE) // q{};
+    if (($kind // q{}) eq 'snapshot') {
+        return if bases_option($image, $STOOD) && !bases_option($image, "$STOOD.$snapname");
+        eval { atsfs('handoff', $image, '--here', '--ticket', ticket_of_snapshot($image, $snapname)); 1 } or return;
+        atsfs('handoff', $image, '--here', '--cancel');
+    }
+    admit_to_read($image);
+    return;
 }
 
 # A node's name is that of its host, without the domain.

@@ -50,6 +50,17 @@ sub writers($config) {
     return \%writers;
 }
 
+# Whether any VM of the cluster has that volume, and is hibernated.
+sub has_a_sleeper($volid) {
+    require PVE::Cluster;
+    my $vms = PVE::Cluster::get_vmlist()->{ids};
+    for my $vmid (grep { $vms->{$_}{type} eq 'qemu' } keys %$vms) {
+        my $config = config($vmid, $vms->{$vmid}{node});
+        return 1 if $config->{vmstate} && writers($config)->{$volid};
+    }
+    return 0;
+}
+
 # The drive's name, if QEMU's main thread submits its writes. Proxmox's default mode is io_uring.
 sub drive_without_a_thread($config, $volid) {
     my $drive = drives($config)->{$volid};
