@@ -2,6 +2,8 @@
 // nothing.
 #pragma once
 
+#include <set>
+
 #include "space/regions.h"
 
 namespace atsfs {
@@ -16,6 +18,7 @@ struct Candidate {
 struct Findings {
   std::vector<Candidate> candidates;  // best last. None means that the whole reach was read.
   bool free_elsewhere = false;        // a region that we cannot have may have free blocks
+  std::optional<Sector> damaged;      // a record that could not be decoded
   uint32_t passed = 0;  // regions before the last read of a search, or all if it found nothing
 };
 
@@ -48,7 +51,7 @@ Task<Result<Findings>> read_regions(HostSession& session, const Registry& regist
 std::vector<Candidate> reserve_among(std::span<const Candidate> candidates, size_t most = SIZE_MAX);
 
 // What the slots say.
-bool is_wanted_by_peer(const Registry& registry, Incarnation self, RegionIndex index);
+std::set<RegionIndex> regions_wanted_by_peers(const Registry& registry, Incarnation self);
 bool is_any_peer_hungry(const Registry& registry, Incarnation self);
 int hungry_peers(const Registry& registry, Incarnation self);
 std::vector<RegionIndex> offered_regions(const Registry& registry, const Geometry& geometry);
