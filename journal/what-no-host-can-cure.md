@@ -103,20 +103,20 @@ In B it saved an earlier guest too, and that save is given A's XML by `save-imag
 So the files differ only in QEMU's stream, which has nothing of ours, and their times prove nothing, since saves are copied. The volume has the same tickets in both.
 With `<genid/>` libvirt itself refuses B (`test_with_a_generation_id_libvirt_itself_refuses_a_later_guests_xml`), but no hook can add that to a domain.
 
+The same holds for its backing files, of which that release noted nothing: a base that was written before the guest booted and one that was written after its save leave the same volume and the same kind of save. So for its internal snapshots.
+
 **It assumes** that the last release's saves must be restored with their tickets checked, as its manual promised, and its managed saves with no operator at hand.
 To refuse both would leave only `--unchecked`, which admits B too, and every other stale save as well. B ends by itself: once a guest has written the disk under this release, no earlier XML has a good ticket.
 
 ## A base that no ticket covers
 
-This was L330, and a choice, not a proof. [It is now refused](bugs/reader-needed-no-ticket.md). Two rests are L331.
+This was L330, and a choice, not a proof. [It is now refused](bugs/reader-needed-no-ticket.md), and so are libvirt's reverts, `-loadvm` with locks, and a snapshot that was made again. What is left is L331.
 
-**`loadvm`.** In history A a guest boots on a base, and runs. In B it boots, and the monitor's `loadvm` then gives it memory from before that base was changed. The store of that memory can be on other storage, and QEMU neither reopens nor locks the base again.
-So the daemon gets the same open, the same lock, and then reads. `-loadvm` on the command line could be refused, but no ticket is kept with such memory, and the monitor's would remain.
-libvirt's hook does refuse a revert, by the mark in the snapshot's XML, if libvirt starts a QEMU with that memory, as 9.0 does. An earlier release's mark says nothing of bases.
-**It assumes** that the daemon does not read QEMU's monitor.
+In history A a guest boots on a base, and runs. In B it boots, and the monitor's `loadvm` then gives it memory from before that base was changed. The store of that memory can be on other storage, and QEMU neither reopens nor locks the base again.
+So the daemon gets the same open, the same lock, and then reads. **It assumes** that guests must boot on backing files with no word, and that the daemon does not read QEMU's monitor.
 
-**A snapshot that is made again.** A bare guest writes nothing on the volume, and its overlay names `IMAGE@NAME`. That snapshot is deleted while the guest is saved, and another gets its name.
-This is no proof but a choice: a snapshot is the one base that needs no word, as the reviewer proposed, and a ticket of any disk on that volume does list it.
+For `-loadvm` with `locking=off` the command line does show, so this part is no proof. But such a QEMU opens its own disk first only to read, as it does a base, and takes no lock that would tell them apart.
+A refusal would have to fail reads after the guest has begun to run, or ask a word for every disk at every `-loadvm`. Neither is built: the first is one more guess, and both leave the monitor's command open.
 
 ## An owner's copy has no limit
 

@@ -7,6 +7,22 @@
 #include "machine/control.h"
 
 namespace atsfs::cli {
+namespace {
+
+Status vouch_for_a_snapshot(const VoucherOptions& options, const ListedSnapshot& snapshot) {
+  if (options.process || options.source || options.snapshot)
+    return fail(Code::invalid, "a snapshot takes only --ticket or --unchecked");
+  if (options.ticket && *options.ticket != to_string(ticket_of(snapshot.id.identity))) {
+    return fail(Code::superseded,
+                "{} is not the snapshot of that ticket; it may have been made again",
+                snapshot.path());
+  }
+  const Json request = {{"command", "vouch"}, {"inode", snapshot.id.inode_number()}};
+  TRY(call_through_restarts(snapshot.image, request));
+  return ok();
+}
+
+}  // namespace
 
 std::vector<CLI::Option*> VoucherOptions::add_to(CLI::App& app) {
   // An empty value, as from a shell's unset variable, must count as given, and then fail.
@@ -47,6 +63,10 @@ Status VoucherOptions::give(const std::string& image) const {
   if (!ticket && !source && !snapshot && !unchecked)
     return fail(Code::invalid, "--process needs --ticket, --from or --unchecked");
   if (source == "") return fail(Code::invalid, "--from needs a host's name; see 'atsfs hosts'");
+  if (!image_at(image)) {
+    if (const Result<ListedSnapshot> found = find_snapshot(image))
+      return vouch_for_a_snapshot(*this, *found);
+  }
   Json request = {{"command", "vouch"}, {"unchecked", unchecked}};
   ASSIGN(request["inode"], image_at(image));
   if (ticket) {

@@ -8,6 +8,7 @@
 #include "guest/guest_notes.h"
 #include "guest/saved_bases.h"
 #include "image/image.h"
+#include "image/snapshot_id.h"
 #include "image/tickets.h"
 #include "lease/file_records.h"
 #include "lease/lasting_holds.h"
@@ -114,6 +115,12 @@ Task<Result<Json>> vouch_for_a_reader(Daemon* daemon, FileId file, Json request)
 
 Task<Result<Json>> vouch(Daemon* daemon, Json request) {
   CO_ASSIGN(const FileId file, file_in(request));
+  if (SnapshotId::is_inode_number(file.inode_number())) {  // that number is its whole ticket
+    Credential credential = Credential::needless();
+    credential.history = daemon->volume()->lineage().history;
+    CO_TRY(daemon->vouchers().leave(file, credential));
+    co_return Json::object();
+  }
   const Result<std::string> text = field<std::string>(request, "ticket");
   if (text && text->starts_with('+')) co_return co_await vouch_for_a_reader(daemon, file, request);
   CO_ASSIGN(const Voucher voucher, voucher_in(request));
@@ -209,6 +216,7 @@ Task<Result<Json>> list_tickets(Daemon* daemon, Json request) {
         {"birth", token.process.birth},
         {"ticket", has_a_ticket ? Json(to_string(ticket_for_a_save(token))) : Json()},
         {"needs_no_ticket", credential.kind == Credential::Kind::needless},
+        {"has_a_word", daemon->vouchers().is_taken_by(file, token.process)},
         {"has_held", token.guest.has_held},
         {"holds", token.guest.is_holding && !handle->is_suspended()}};
   }

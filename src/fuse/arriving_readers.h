@@ -12,6 +12,7 @@
 #pragma once
 
 #include "fuse/request.h"
+#include "image/snapshot_id.h"
 
 namespace atsfs::fuse {
 
@@ -23,5 +24,11 @@ Task<Status> admit_arriving_reader(Filesystem& filesystem, Opening& opening);
 // The same, for the seek with which QEMU opens a file. One that loads its state makes no other
 // call before it runs.
 Task<Status> admit_if_it_loads_state(Filesystem& filesystem, Opening& opening);
+// For the lock of a guest that boots. With -loadvm it has memory all the same.
+Task<Status> admit_if_it_has_loadvm(Filesystem& filesystem, Opening& opening);
+// As a guest that brings memory opens a snapshot, which may have been made again under its name. An
+// opening of that has no state, so only the files that the guest has opened before it count.
+Task<Status> admit_to_a_snapshot(Filesystem& filesystem, Process guest, uid_t user,
+                                 SnapshotId snapshot);
 
 }  // namespace atsfs::fuse

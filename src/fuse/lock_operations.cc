@@ -258,8 +258,10 @@ Task<Status> serve_lock(Request request, Opening& opening, ByteLock lock, bool w
     CO_TRY(co_await request.assign_to_locker(opening, process_of(lock.process)));
     lock.showing = showing_of(filesystem, opening, lock);
   }
-  if (lock.is_qemus() && lock.range == qemu_forbids_writers)
+  if (lock.is_qemus() && lock.range == qemu_forbids_writers) {
     CO_TRY(co_await admit_arriving_reader(filesystem, opening));
+    CO_TRY(co_await admit_if_it_has_loadvm(filesystem, opening));
+  }
   if (lock.is_qemus() && runs_a_guest(opening.program()))
     CO_TRY(co_await note_guests_lock(filesystem, opening, lock.range));
   UserQuota::Charges running(quota);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/hooks.h"
+#include "fuse/arriving_readers.h"
 #include "fuse/data_request.h"
 #include "fuse/request.h"
 #include "image/snapshot_reader.h"
@@ -134,6 +135,10 @@ class SnapshotRequest {
       co_return co_await answer_with(fuse_open_out{.open_flags = FOPEN_DIRECT_IO});
     const Program program = co_await request_.identify_caller(O_RDONLY);
     if (program == Program::qemu_img) nodes_.copiers.insert(request_.id);
+    if (program == Program::incoming_guest) {
+      const Process guest = process_of(pid_t(request_.header.pid));
+      CO_TRY(co_await admit_to_a_snapshot(filesystem_, guest, request_.header.uid, snapshot_));
+    }
     if (runs_a_guest(program)) {
       CO_TRY(co_await hold(request_.id));
       filesystem_.snapshot_holds.note_guest(request_.id, process_of(pid_t(request_.header.pid)));

@@ -30,6 +30,7 @@ class LeftVouchers {
   std::optional<Credential> take_late(FileId file, Process process);
   void use_up(FileId file, Process process) { erase({file, process}); }  // it has held the file
   bool has(FileId file) const;                                           // for the next
+  bool is_taken_by(FileId file, Process process) const { return left_.contains({file, process}); }
   // Call it before the first take() of each incarnation, and then about once a second.
   void age(const Volume& volume);
 

@@ -237,15 +237,20 @@ Task<bool> Programs::has_qemus_driver(Process process, uid_t user) {
   co_return co_await ask(process.id, user, has_qemus_driver_in) == 1;
 }
 
-Task<bool> Programs::starts_from_a_snapshot(Process process, uid_t user) {
+Task<std::optional<bool>> Programs::has_loadvm(Process process, uid_t user) {
   const std::optional<int> answer = co_await ask(process.id, user, [](int directory) {
     bool has_it = false;
     auto look = [&](std::string_view word, bool) {
       has_it |= word == "-loadvm" || word == "--loadvm";
     };
-    return int(!for_each_word(directory, look) || has_it);
+    return for_each_word(directory, look) ? int(has_it) : 2;
   });
-  co_return answer != 0;
+  co_return answer && *answer <= 1 ? std::optional(*answer == 1) : std::nullopt;
+}
+
+Task<bool> Programs::starts_from_a_snapshot(Process process, uid_t user) {
+  const std::optional<bool> has_it = co_await has_loadvm(process, user);
+  co_return has_it != false;
 }
 
 Task<bool> Programs::is_judged_by_the_hook(Process process, uid_t user) {

@@ -45,6 +45,7 @@ class Programs {
   Task<bool> has_qemus_driver(Process process, uid_t user);
   // With -loadvm, which puts back its files, but no socket's disk. If in doubt, yes.
   Task<bool> starts_from_a_snapshot(Process process, uid_t user);
+  Task<std::optional<bool>> has_loadvm(Process process, uid_t user);  // empty if in doubt
   // Whether libvirt's hook has left a note under the uuid of its command line. If in doubt, no.
   Task<bool> is_judged_by_the_hook(Process process, uid_t user);
   Task<Startup> startup_of(pid_t thread, uid_t user);

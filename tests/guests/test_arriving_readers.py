@@ -12,6 +12,7 @@ from test_tickets import save, settled
 from test_what_guests_keep import either_locking, is_refused, write_to
 
 from mounted import MiB
+from processes import wait_until
 
 NO_TICKET = "has no ticket that shows how this file stood"
 
@@ -31,7 +32,8 @@ def on_a_base(lab, locking, top=None):
 
 def arrives(cast, disk, saved, *arguments):
     guest = cast.target(disk, "-S", *arguments)
-    guest.qmp("migrate-incoming", uri=f"exec:cat {saved}")
+    if guest.status() != "ended":
+        guest.qmp("migrate-incoming", uri=f"exec:cat {saved}")
     return guest if guest.status() == "ended" else settled(guest)
 
 
@@ -154,3 +156,40 @@ def test_the_last_ticket_covers_bases_as_they_stood_before_the_boot(cast, is_wri
     assert runs(arrives(cast, blockdev(top, "qcow2"), saved)) != is_written
     for wrong in "", "+", stood[stood.rindex("+"):]:
         assert lab.atsfs("ticket", base.with_name("top"), "--bases", wrong, check=False).returncode
+
+
+@either_locking
+def test_a_snapshot_beneath_an_overlay_elsewhere_needs_its_ticket(cast, locking):
+    lab = cast.lab(hosts=1)
+    base, disk = on_a_base(lab, locking)
+    lab.atsfs("snapshot", "create", gold := base.with_name("base@gold"))
+    disk = [word.replace(str(base), str(gold)) for word in disk]
+    saved, ticket = saved_reader(cast, lab, disk, gold)
+    assert not runs(arrives(cast, disk, saved)) and "is refused a snapshot" in lab.hosts[0].log_text()
+    vouch(lab, gold, "--ticket", ticket)
+    guest = arrives(cast, disk, saved)
+    assert runs(guest)
+    guest.quit()
+    assert not runs(arrives(cast, disk, saved)), "a word is good for one guest"
+    wait_until(lambda: not lab.atsfs("snapshot", "delete", gold, check=False).returncode, "its deletion", 120)
+    lab.atsfs("snapshot", "create", gold)
+    assert "may have been made again" in complaint(lab, gold, ticket)
+
+
+def test_so_does_the_base_of_a_guest_that_starts_with_loadvm(cast):
+    lab = cast.lab(hosts=1)
+    base, top = chain(lab)
+    guest = cast.qemu(disk := blockdev(top, "qcow2"))
+    assert guest.writes("A", MiB) and not guest.qmp("human-monitor-command", **{"command-line": "savevm one"})
+    ticket = lab.atsfs("ticket", base).stdout.strip()
+    guest.quit()
+    assert cast.qemu(disk, "-loadvm", "one").status() == "ended" and NO_TICKET in lab.hosts[0].log_text()
+    vouch(lab, base, "--ticket", ticket)
+    guest = cast.qemu(disk, "-loadvm", "one")
+    assert guest.reads("A", MiB)
+    guest.quit()
+    vouch(lab, base, "--ticket", ticket)
+    change(lab, base)
+    assert cast.qemu(disk, "-loadvm", "one").status() == "ended"
+    vouch(lab, base)
+    assert cast.qemu(disk, "-loadvm", "one").status() == "running"

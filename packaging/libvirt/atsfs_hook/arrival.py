@@ -192,8 +192,6 @@ def prepare(name: str, domain: Element) -> None:
             complaint_of("handoff", image, "--here", "--cancel")  # so that only the ticket in its memory counts
     if note.get("mark") or note.get("event") == "restore":
         leave_note(name, **take_note(name), mark=note["mark"], is_restored=note["event"] == "restore")
-    if "event" not in note and (objection := objection_to_old_bases(domain)):
-        leave_note(name, **take_note(name), objection_to_memory=objection)
     leave_note(note_of_judgement(domain))
 
 
@@ -207,7 +205,8 @@ def check_started(name: str, xml: bytes, process: Process | None) -> None:
                                        note.get("is_restored", False))
     if process and note.get("unchecked"):
         objection = objection_to_revert(name, process, note["unchecked"])
-    if process and "objection_to_memory" in note and process.brings_memory():
-        sys.exit(note["objection_to_memory"])
+    is_a_revert = process and "mark" not in note and process.brings_memory()
+    if process and is_a_revert and (problem := objection_to_old_bases(ElementTree.fromstring(xml), process)):
+        sys.exit(problem)
     if objection and (not process or process.is_incoming()):
         sys.exit(objection)

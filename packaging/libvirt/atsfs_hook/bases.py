@@ -43,8 +43,8 @@ def objection_to(path: str, answer: dict, mark: Mark | None) -> str:
     seen = mark.bases.get(key_of(answer))
     if seen == UNTOLD or answer["volume"] not in volumes:  # then it is a copy
         return ""
-    if seen is None and not mark.needs_a_stamp:
-        return f"{path}: an earlier version did not note how this backing file stood"
+    if not mark.bases and not mark.needs_a_stamp:  # an earlier version's noted none, and its saves must go on
+        return ""
     if seen is None:
         return f"{path}: the domain's XML does not say that this is its guest's backing file. Try again"
     if seen == UNPROVEN:
@@ -62,14 +62,15 @@ def with_the_way_on(problem: str, path: str) -> str:
             f"'atsfs handoff {path} --here --unchecked' here")
 
 
-def objection_to_old_bases(domain: Element) -> str:
-    """For a start that may be a revert, whose XML is the snapshot's. An earlier version's mark says nothing."""
+def objection_to_old_bases(domain: Element, process: Process) -> str:
+    """For a revert to memory, whose XML has the snapshot's mark. An earlier version's says nothing of bases."""
     mark = Mark.of(domain)
     for path in backing_files(domain) if mark and mark.bases else ():
         answer = can_migrate(path, "--from-any")
         if answer["volume"] is None:
             return f"{path}: {answer['problem']}"
-        if answer["volume"] and not answer["vouched_for"] and (problem := objection_to(path, answer, mark)):
+        is_judged = answer["volume"] and not process.among(answer["guests"] or []).get("has_a_word")
+        if is_judged and (problem := objection_to(path, answer, mark)):
             return with_the_way_on(problem, path)
     return ""
 
