@@ -118,6 +118,9 @@ So the daemon gets the same open, the same lock, and then reads. **It assumes** 
 For `-loadvm` with `locking=off` the command line does show, so this part is no proof. But such a QEMU opens its own disk first only to read, as it does a base, and takes no lock that would tell them apart.
 A refusal would have to fail reads after the guest has begun to run, or ask a word for every disk at every `-loadvm`. Neither is built: the first is one more guess, and both leave the monitor's command open.
 
+One more case is listed there, and is no proof either. Proxmox tells the plug-in neither which VM is starting nor which ones run. So a boot renews the note of a shared read-only disk while a fenced VM that read its old bytes still exists, and that VM's later hibernation goes by the new note.
+It was shown with a stand-in that kills the QEMU; a real save may hang on the held export. To keep the old note for every shared disk would refuse rightful VMs after each update of it.
+
 ## An owner's copy has no limit
 
 An owner reads a limited image and writes a new file. In one history the new file is its copy, and in the other it is a new disk, which must not get a limit that nobody set. The bytes may go through a pipe, another host or a cipher, so the calls are the same.

@@ -7,6 +7,7 @@ import pytest
 from bare_qemu import blockdev
 from libvirt_site import TUNNEL
 from test_libvirt_tickets import change_image, make_site
+from test_restore_with_xml import remove_stamp
 from test_tickets import save, settled
 from test_what_guests_keep import is_refused, write_to
 
@@ -123,6 +124,22 @@ def test_so_is_one_that_only_reads_a_disk(make_site):
     second.virsh("save", "vm", saved)
     change_once_free(site)
     assert "has changed since" in second.attempt("restore", saved).stderr
+
+
+def test_a_save_of_an_earlier_release_says_nothing_of_its_base_and_is_restored(make_site):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    top = host.host.mount / "top"
+    run("qemu-img", "create", "-u", "-f", "qcow2", "-b", site.volume / "disk", "-F", "qcow2", top, "64M")
+    top.chmod(0o666)
+    host.virsh("create", site.xml(host, site.volume / "top"))
+    site.wait_until_marked(host, "top")
+    host.virsh("save", "vm", saved)
+    older, count = re.subn(rb' (bases|stamped)="[^"]*"', lambda found: b" " * len(found[0]), saved.read_bytes())
+    assert count == 2
+    saved.write_bytes(older)
+    remove_stamp(saved)
+    host.virsh("restore", saved)
 
 
 def test_a_save_that_has_no_mark_does_not_come_onto_a_base(make_site):
