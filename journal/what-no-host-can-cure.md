@@ -103,7 +103,8 @@ In B it saved an earlier guest too, and that save is given A's XML by `save-imag
 So the files differ only in QEMU's stream, which has nothing of ours, and their times prove nothing, since saves are copied. The volume has the same tickets in both.
 With `<genid/>` libvirt itself refuses B (`test_with_a_generation_id_libvirt_itself_refuses_a_later_guests_xml`), but no hook can add that to a domain.
 
-The same holds for its backing files, of which that release noted nothing: a base that was written before the guest booted and one that was written after its save leave the same volume and the same kind of save. So for its internal snapshots.
+We claimed the same for its backing files, of which that release noted nothing, and a second reader refuted it: a base that was written after the save is newer than the guest's disks.
+So such a save is refused unless each base is older than one of those. That trusts the hosts' clocks, and misses an older file that is renamed into the base's place. That release's internal snapshots are not judged, since their disks have been written since.
 
 **It assumes** that the last release's saves must be restored with their tickets checked, as its manual promised, and its managed saves with no operator at hand.
 To refuse both would leave only `--unchecked`, which admits B too, and every other stale save as well. B ends by itself: once a guest has written the disk under this release, no earlier XML has a good ticket.

@@ -18,9 +18,9 @@ QEMU takes up a base before the disk above it, so a refusal first looks for tick
 
 An independent test of the fix and a second look found five more ways, which are closed:
 
-- **libvirt's revert to an internal snapshot** ran on a changed base. `started` now judges the mark in the snapshot's XML. `prepare` could not, since that XML names no base.
+- **libvirt's revert to an internal snapshot** ran on a changed base. `started` now judges the mark in the snapshot's XML. `prepare` could not, since that XML names no base. It knows a revert by that mark, since later versions of libvirt do not use `-loadvm`.
 - **`-loadvm`** passed for a boot. With locks, each file that it only reads now needs a word.
-- **A snapshot** needed no word, but can be made again under its name. It now takes `handoff IMAGE@NAME --ticket`, unless a ticket lists it or the guest has already opened a disk that it migrates with.
+- **A snapshot** needed no word, but can be made again under its name. It now takes `handoff IMAGE@NAME --ticket`, unless a ticket lists it or the guest migrates with a disk on that volume. The first version judged only the open, and refused a QEMU that opens a base before its overlay.
 - **Proxmox does not say which VM is starting,** so a neighbour's boot renewed the note of a shared read-only disk under a sleeper. A note is now kept while any hibernated VM has that disk.
 - **The start after a rollback** renewed the note of a read-only overlay. It now gets a word only if the snapshot's own list holds.
 
@@ -30,7 +30,7 @@ An independent test of the fix and a second look found five more ways, which are
 - A reader lease as the sign that a file has been judged. A target gets one as it opens a base that a neighbour reads.
 - A reader's word as a ticket of the usual kind. The guest would pass for that file's next holder, and with no locks it would never keep writers off.
 
-**Cost.** A bare guest needs a word for a file that it only reads, unless it migrates with a disk on that volume or a ticket lists the file. So do the bare saves of ed8c2640, whose tickets list nothing. Under libvirt those are [let through](../what-no-host-can-cure.md#a-save-of-an-earlier-release-that-has-been-given-a-later-xml), since hosts reboot into a release with managed saves.
+**Cost.** A bare guest needs a word for a file that it only reads, unless it migrates with a disk on that volume or a ticket lists the file. So do the bare saves of ed8c2640, whose tickets list nothing. Under libvirt those [go by the files' times](../what-no-host-can-cure.md#a-save-of-an-earlier-release-that-has-been-given-a-later-xml), since hosts reboot into a release with managed saves.
 A boot reads QEMU's command line once more for each file that it only reads.
 A Proxmox VM with a read-only disk or a hand-made overlay runs two or three more commands at its boot.
 

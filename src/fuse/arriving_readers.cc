@@ -142,7 +142,7 @@ Task<Status> admit_if_it_has_loadvm(Filesystem& filesystem, Opening& opening) {
 }
 
 Task<Status> admit_to_a_snapshot(Filesystem& filesystem, Process guest, uid_t user,
-                                 SnapshotId snapshot) {
+                                 SnapshotId snapshot, SnapshotCall call) {
   const uint64_t inode = snapshot.inode_number();
   // Such a file is refused in its turn, unless it comes by a migration or the operator's word.
   const std::shared_ptr<Volume> volume = filesystem.host.volume();
@@ -155,10 +155,13 @@ Task<Status> admit_to_a_snapshot(Filesystem& filesystem, Process guest, uid_t us
       filesystem.host.vouchers().take(FileId::from_inode_number(inode), guest) ||
       !guard("arriving_reader_is_judged"))
     co_return ok();
-  if (filesystem.host.link_watch().has_arrived(guest)) {
-    const Startup startup = co_await filesystem.programs.startup_of(guest.id, user);
-    if (startup == Startup::over) co_return ok();  // it is being plugged in
-  }
+  const Startup startup = co_await filesystem.programs.startup_of(guest.id, user);
+  const bool is_plugged_in =
+      startup == Startup::over && filesystem.host.link_watch().has_arrived(guest);
+  const bool may_open_more =
+      startup == Startup::under_way &&
+      (call == SnapshotCall::seek || filesystem.files.files_of(guest).empty());
+  if (is_plugged_in || may_open_more) co_return ok();
   const bool needs_nothing = co_await is_excused(filesystem, guest, user, snapshot.file);
   if (needs_nothing) co_return ok();
   co_return fail(
@@ -166,7 +169,7 @@ Task<Status> admit_to_a_snapshot(Filesystem& filesystem, Process guest, uid_t us
       "process {} is refused a snapshot of this image: its guest comes from elsewhere, "
       "and nothing shows that it has read this one. Run 'atsfs handoff IMAGE@NAME --here' "
       "with the --ticket that 'atsfs ticket IMAGE@NAME' printed then, or with "
-      "--unchecked, and start this QEMU again",
+      "--unchecked, and give this QEMU 'cont', or start it again",
       guest.id);
 }
 

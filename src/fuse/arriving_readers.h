@@ -26,9 +26,12 @@ Task<Status> admit_arriving_reader(Filesystem& filesystem, Opening& opening);
 Task<Status> admit_if_it_loads_state(Filesystem& filesystem, Opening& opening);
 // For the lock of a guest that boots. With -loadvm it has memory all the same.
 Task<Status> admit_if_it_has_loadvm(Filesystem& filesystem, Opening& opening);
-// As a guest that brings memory opens a snapshot, which may have been made again under its name. An
-// opening of that has no state, so only the files that the guest has opened before it count.
+
+// A snapshot may have been made again under its name. Its opening has no state, so a guest that
+// brings memory is judged at each such call. One that is still opening its files, and has none
+// here yet, is left to the seek of its switchover.
+enum class SnapshotCall { open, seek };
 Task<Status> admit_to_a_snapshot(Filesystem& filesystem, Process guest, uid_t user,
-                                 SnapshotId snapshot);
+                                 SnapshotId snapshot, SnapshotCall call);
 
 }  // namespace atsfs::fuse

@@ -7,6 +7,7 @@
 #include "fuse/arriving_readers.h"
 #include "fuse/data_request.h"
 #include "fuse/request.h"
+#include "guest/plugged_disks.h"
 #include "image/snapshot_reader.h"
 #include "share/scheduler.h"
 #include "volume/snapshots.h"
@@ -122,7 +123,18 @@ class SnapshotRequest {
     co_return co_await reader->snapshot->attributes();
   }
 
+  Task<Status> admit_guest(SnapshotCall call) {
+    const Process guest = process_of(pid_t(request_.header.pid));
+    co_return co_await admit_to_a_snapshot(filesystem_, guest, request_.header.uid, snapshot_,
+                                           call);
+  }
+
   Task<Status> get_attributes() {
+    const auto& asked = body<fuse_getattr_in>();
+    if (asked.getattr_flags & FUSE_GETATTR_FH && filesystem_.snapshot_holds.has(asked.fh)) {
+      const Program program = co_await request_.identify_caller(O_RDONLY);
+      if (program == Program::incoming_guest) CO_TRY(co_await admit_guest(SnapshotCall::seek));
+    }
     CO_ASSIGN(const Attributes found, co_await find_attributes());
     co_return co_await answer_with(fuse_attr_out{.attr = to_kernel(found, snapshot_)});
   }
@@ -135,10 +147,7 @@ class SnapshotRequest {
       co_return co_await answer_with(fuse_open_out{.open_flags = FOPEN_DIRECT_IO});
     const Program program = co_await request_.identify_caller(O_RDONLY);
     if (program == Program::qemu_img) nodes_.copiers.insert(request_.id);
-    if (program == Program::incoming_guest) {
-      const Process guest = process_of(pid_t(request_.header.pid));
-      CO_TRY(co_await admit_to_a_snapshot(filesystem_, guest, request_.header.uid, snapshot_));
-    }
+    if (program == Program::incoming_guest) CO_TRY(co_await admit_guest(SnapshotCall::open));
     if (runs_a_guest(program)) {
       CO_TRY(co_await hold(request_.id));
       filesystem_.snapshot_holds.note_guest(request_.id, process_of(pid_t(request_.header.pid)));
@@ -168,6 +177,12 @@ class SnapshotRequest {
     // An older daemon gave every opening the handle 0.
     if (is_qemus && wanted.fh != 0 && !filesystem_.snapshot_holds.has(wanted.fh))
       CO_TRY(co_await hold(wanted.fh));
+    // This is all that shows of the save of a guest that has no file here.
+    if (wanted.lk.type == F_UNLCK && range == qemu_forbids_writers) {
+      const Process guest = process_of(pid_t(request_.header.pid));
+      if (filesystem_.files.files_of(guest).empty())
+        co_await note_save(filesystem_.host.loop(), guest);
+    }
     co_return co_await answer(wanted.lk.type == F_WRLCK ? ENOLCK : 0);
   }
 

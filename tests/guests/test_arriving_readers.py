@@ -176,7 +176,21 @@ def test_a_snapshot_beneath_an_overlay_elsewhere_needs_its_ticket(cast, locking)
     assert "may have been made again" in complaint(lab, gold, ticket)
 
 
-def test_so_does_the_base_of_a_guest_that_starts_with_loadvm(cast):
+def test_a_snapshot_that_is_opened_before_its_overlay_is_covered_by_that(cast):
+    lab = cast.lab(hosts=1)
+    gold = create(lab.hosts[0].mount / "base").with_name("base@gold")
+    lab.atsfs("snapshot", "create", gold)
+    top = overlay(gold.with_name("top"), gold)
+    lab.wait_for_release("top")
+    disk = ["-blockdev", f"node-name=base,driver=raw,read-only=on,file.driver=file,file.filename={gold}",
+            *blockdev(top, "qcow2", "on", ",backing=base")]
+    saved, ticket = saved_reader(cast, lab, disk, top)
+    vouch(lab, top, "--ticket", ticket)
+    source, target = arrives(cast, disk, saved), cast.target(disk, "-S")
+    assert runs(source) and source.migrates_to(target) and runs(target)
+
+
+def test_a_guest_that_starts_with_loadvm_needs_the_ticket_of_its_base(cast):
     lab = cast.lab(hosts=1)
     base, top = chain(lab)
     guest = cast.qemu(disk := blockdev(top, "qcow2"))

@@ -126,19 +126,38 @@ def test_so_is_one_that_only_reads_a_disk(make_site):
     assert "has changed since" in second.attempt("restore", saved).stderr
 
 
-def test_a_save_of_an_earlier_release_says_nothing_of_its_base_and_is_restored(make_site):
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_save_of_an_earlier_release_goes_by_the_time_of_its_base(make_site, is_written):
     site = make_site(hosts=1)
     (host,), saved = site.hosts, site.scratch / "saved"
     top = host.host.mount / "top"
     run("qemu-img", "create", "-u", "-f", "qcow2", "-b", site.volume / "disk", "-F", "qcow2", top, "64M")
     top.chmod(0o666)
     host.virsh("create", site.xml(host, site.volume / "top"))
+    site.write(host, "A", "top")
     site.wait_until_marked(host, "top")
     host.virsh("save", "vm", saved)
     older, count = re.subn(rb' (bases|stamped)="[^"]*"', lambda found: b" " * len(found[0]), saved.read_bytes())
     assert count == 2
     saved.write_bytes(older)
     remove_stamp(saved)
+    if is_written:
+        change_once_free(site)
+        assert "newer than this guest's disks" in host.attempt("restore", saved).stderr
+        site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
+    host.virsh("restore", saved)
+
+
+def test_a_save_that_has_only_a_snapshot_on_the_volume_is_restored(make_site):
+    site = make_site(hosts=1)
+    (host,), saved, top = site.hosts, site.scratch / "saved", site.scratch / "top"
+    (host.host.mount / "disk").chmod(0o644)
+    site.lab.atsfs("snapshot", "create", host.host.mount / "disk@gold")
+    run("qemu-img", "create", "-u", "-f", "qcow2", "-b", site.volume / "disk@gold", "-F", "qcow2", top, "64M")
+    top.chmod(0o666)
+    host.virsh("create", site.xml(host, top))
+    wait_until(lambda: 'bases="{&quot;' in host.virsh("dumpxml", "vm"), "its base's mark", 120)
+    host.virsh("save", "vm", saved)
     host.virsh("restore", saved)
 
 

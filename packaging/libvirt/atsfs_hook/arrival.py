@@ -205,8 +205,7 @@ def check_started(name: str, xml: bytes, process: Process | None) -> None:
                                        note.get("is_restored", False))
     if process and note.get("unchecked"):
         objection = objection_to_revert(name, process, note["unchecked"])
-    is_a_revert = process and "mark" not in note and process.brings_memory()
-    if process and is_a_revert and (problem := objection_to_old_bases(ElementTree.fromstring(xml), process)):
+    if process and "mark" not in note and (problem := objection_to_old_bases(ElementTree.fromstring(xml), process)):
         sys.exit(problem)
     if objection and (not process or process.is_incoming()):
         sys.exit(objection)

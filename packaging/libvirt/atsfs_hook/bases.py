@@ -4,10 +4,13 @@ A guest is resumed with all its files of a volume or with none. So in a migratio
 one vouches for the bases there. Nothing keeps writers off those of a saved guest.
 """
 
+import contextlib
+import os
 from xml.etree.ElementTree import Element
 
 from .commands import ask_about_image, can_migrate
 from .domains import EXPORTS, Mark, Process, path_of, written_images
+from .reverts import is_a_snapshots_mark
 
 UNTOLD, LOST, UNPROVEN = "", "lost", "unproven"
 
@@ -43,8 +46,6 @@ def objection_to(path: str, answer: dict, mark: Mark | None) -> str:
     seen = mark.bases.get(key_of(answer))
     if seen == UNTOLD or answer["volume"] not in volumes:  # then it is a copy
         return ""
-    if not mark.bases and not mark.needs_a_stamp:  # an earlier version's noted none, and its saves must go on
-        return ""
     if seen is None:
         return f"{path}: the domain's XML does not say that this is its guest's backing file. Try again"
     if seen == UNPROVEN:
@@ -57,6 +58,14 @@ def objection_to(path: str, answer: dict, mark: Mark | None) -> str:
     return "" if seen == str(present.get("written_in", seen)) else f"{path}: it has changed since this guest had it"
 
 
+def objection_by_times(path: str, domain: Element) -> str:
+    """Nobody could write a base while its guest ran. So that guest has seen what is older than its own last write."""
+    with contextlib.suppress(OSError, ValueError):
+        if os.stat(path).st_mtime_ns < max(os.stat(image).st_mtime_ns for image in written_images(domain).values()):
+            return ""
+    return f"{path}: it is newer than this guest's disks, and an earlier version's save does not say how it stood"
+
+
 def with_the_way_on(problem: str, path: str) -> str:
     return (f"{problem}. If you know that the guest's memory fits the image, first run "
             f"'atsfs handoff {path} --here --unchecked' here")
@@ -65,7 +74,7 @@ def with_the_way_on(problem: str, path: str) -> str:
 def objection_to_old_bases(domain: Element, process: Process) -> str:
     """For a revert to memory, whose XML has the snapshot's mark. An earlier version's says nothing of bases."""
     mark = Mark.of(domain)
-    for path in backing_files(domain) if mark and mark.bases else ():
+    for path in backing_files(domain) if mark and mark.bases and is_a_snapshots_mark(domain, mark) else ():
         answer = can_migrate(path, "--from-any")
         if answer["volume"] is None:
             return f"{path}: {answer['problem']}"
@@ -81,7 +90,8 @@ def objection_to_bases(domain: Element, mark: Mark | None, process: Process, is_
         return ""
     vouched_for = {can_migrate(image)["volume"] for image in written_images(domain).values()
                    if not (is_restored and mark)}
-    if mark and not mark.needs_a_stamp:  # an earlier version's lists no such disk
+    is_older = mark and not mark.needs_a_stamp and not mark.bases  # an earlier version's notes none
+    if is_older and not is_restored:
         paths = [path for path in paths if path not in read_only_disks(domain)]
     for path in paths:
         answer = can_migrate(path, "--from-any")
@@ -89,6 +99,7 @@ def objection_to_bases(domain: Element, mark: Mark | None, process: Process, is_
             return f"{path}: {answer['problem']}"
         if answer["volume"] in ("", *vouched_for) or process.among(answer["guests"] or []).get("needs_no_ticket"):
             continue
-        if problem := objection_to(path, answer, mark):
+        problem = objection_by_times(path, domain) if is_older and is_restored else objection_to(path, answer, mark)
+        if problem:
             return with_the_way_on(problem, path)
     return ""

@@ -173,11 +173,5 @@ class Process:
                 paths.add(os.readlink(link).removesuffix(" (deleted)"))
         return paths
 
-    def has_option(self, option: bytes) -> bool:
-        return option in Path(f"/proc/{self.id}/cmdline").read_bytes().split(b"\0")
-
     def is_incoming(self) -> bool:
-        return self.has_option(b"-incoming")
-
-    def brings_memory(self) -> bool:
-        return self.is_incoming() or self.has_option(b"-loadvm")
+        return b"-incoming" in Path(f"/proc/{self.id}/cmdline").read_bytes().split(b"\0")

@@ -10,19 +10,28 @@ from pathlib import Path
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
-from .domains import Process
+from .domains import Mark, Process
 
 SNAPSHOTS = Path("/var/lib/libvirt/qemu/snapshot")
 
 
-def snapshots_by_memory(name: str) -> dict[str, Element]:
-    found = {}
+def snapshots_of(name: str) -> list[Element]:
+    found = []
     for path in sorted((SNAPSHOTS / name).glob("*.xml")):
         with contextlib.suppress(FileNotFoundError, ElementTree.ParseError):
-            snapshot = ElementTree.parse(path).getroot()
-            for memory in snapshot.iterfind("memory[@file]"):
-                found[os.path.realpath(memory.attrib["file"])] = snapshot
+            found.append(ElementTree.parse(path).getroot())
     return found
+
+
+def snapshots_by_memory(name: str) -> dict[str, Element]:
+    return {os.path.realpath(memory.attrib["file"]): snapshot
+            for snapshot in snapshots_of(name) for memory in snapshot.iterfind("memory[@file]")}
+
+
+def is_a_snapshots_mark(domain: Element, mark: Mark) -> bool:
+    """Of one with memory. Nothing else shows a revert, since a later libvirt starts its QEMU as for a boot."""
+    return any(Mark.of(kept) == mark for snapshot in snapshots_of(domain.findtext("name", ""))
+               if snapshot.find("memory[@snapshot='no']") is None for kept in snapshot.iterfind("domain"))
 
 
 def objection_to_revert(name: str, process: Process, disks: list[str]) -> str:
