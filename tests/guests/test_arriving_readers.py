@@ -165,12 +165,16 @@ def test_a_snapshot_beneath_an_overlay_elsewhere_needs_its_ticket(cast, locking)
     lab.atsfs("snapshot", "create", gold := base.with_name("base@gold"))
     disk = [word.replace(str(base), str(gold)) for word in disk]
     saved, ticket = saved_reader(cast, lab, disk, gold)
-    assert not runs(arrives(cast, disk, saved)) and "is refused a snapshot" in lab.hosts[0].log_text()
+    guest = arrives(cast, disk, saved)
+    assert not runs(guest) and "is refused a snapshot" in lab.hosts[0].log_text()
+    guest.kill()
     vouch(lab, gold, "--ticket", ticket)
     guest = arrives(cast, disk, saved)
     assert runs(guest)
     guest.quit()
-    assert not runs(arrives(cast, disk, saved)), "a word is good for one guest"
+    guest = arrives(cast, disk, saved)
+    assert not runs(guest), "a word is good for one guest"
+    guest.kill()
     wait_until(lambda: not lab.atsfs("snapshot", "delete", gold, check=False).returncode, "its deletion", 120)
     lab.atsfs("snapshot", "create", gold)
     assert "may have been made again" in complaint(lab, gold, ticket)
