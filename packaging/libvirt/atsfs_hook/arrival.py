@@ -19,7 +19,7 @@ from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 from . import definitions
-from .bases import UNPROVEN, objection_to_bases
+from .bases import UNPROVEN, objection_to_bases, objection_to_old_bases
 from .commands import can_migrate, complaint_of
 from .domains import MARK_NAMESPACE, Mark, Process, socket_images, written_images
 from .reverts import objection_to_revert
@@ -205,5 +205,7 @@ def check_started(name: str, xml: bytes, process: Process | None) -> None:
                                        note.get("is_restored", False))
     if process and note.get("unchecked"):
         objection = objection_to_revert(name, process, note["unchecked"])
+    if process and "mark" not in note and (problem := objection_to_old_bases(ElementTree.fromstring(xml), process)):
+        sys.exit(problem)
     if objection and (not process or process.is_incoming()):
         sys.exit(objection)
