@@ -57,7 +57,8 @@ Task<> note_save(Runtime& runtime, Process process) {
   if (!is_libvirts(process)) co_return;
   const std::filesystem::path note = path_of_list(process, ".save");
   const std::string outputs = co_await find_outputs(runtime, process);
-  if (!outputs.empty()) std::ofstream(note) << outputs;
+  // A snapshot gives up a disk again after its memory is saved, perhaps before the hook has looked.
+  if (!outputs.empty()) std::ofstream(note, std::ios::app) << outputs;
 }
 
 Task<Status> announce_disk(Host& host, Process process) {

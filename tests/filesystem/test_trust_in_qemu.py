@@ -5,7 +5,7 @@ import sys
 
 import pytest
 from bare_qemu import blockdev, drive
-from cast import create, fence
+from cast import create, fence, vouch
 from imitation import executable
 from lab_host import RESTART
 from mounted import MiB
@@ -125,7 +125,11 @@ def test_a_migration_needs_no_write_of_the_lock_record(cast, more):
 
     lab = cast.lab()
     create(lab.hosts[0].mount / "image", "qcow2")
-    source, target = cast.qemu(disk(lab.hosts[0])), cast.target(disk(lab.hosts[1]))
+    source = cast.qemu(disk(lab.hosts[0]))
+    if more:
+        ticket = lab.atsfs("ticket", lab.hosts[0].mount / "image").stdout.strip()
+        vouch(lab, lab.hosts[1].mount / "image", "--ticket", ticket)
+    target = cast.target(disk(lab.hosts[1]))
     record = lab.json("inspect", lab.url, "locks", "/image")["records"][0]
     lab.san.fault("no-space", op="compare_and_write", sectors=f"{record['sector']}+1")
     assert source.migrates_to(target)

@@ -3,7 +3,7 @@
 import errno
 
 from bare_qemu import drive
-from cast import create
+from cast import create, vouch
 from known_issues import expect, known_issue
 from mounted import MiB, succeeds
 from processes import wait_until
@@ -37,6 +37,8 @@ def test_a_migrated_guest_with_no_locks_reads_on_from_a_file_that_a_peer_writes(
     assert not source.reads("b", 4096)
     writer.do("os.close(f)")
     lab.wait_for_release("medium", 120)
+    ticket = lab.atsfs("ticket", home.mount / "medium", "--before-start").stdout.strip()
+    vouch(lab, peer.mount / "medium", "--ticket", ticket)
     guest = cast.target(disk(peer))
     assert source.migrates_to(guest) and settled(guest).status() == "running"
     source.quit()

@@ -22,7 +22,7 @@ from .domains import (MARK_NAMESPACE, RUNNING, VIRSH, Mark, Process, is_arriving
                       used_images, written_images)
 from .evidence import Evidence, Use, stamp_of, this_boot
 from .mounts import mounted_volumes
-from .saves import stamp_new_save
+from .saves import stamp_new_saves
 
 LABEL = "trusted.atsfs.domain"
 TICK_SECONDS = 0.1
@@ -96,7 +96,7 @@ class Run:
         self.kept: dict[Place, tuple[bytes, int]] = {}  # what was written, and its inode
         self.given: dict[Place, int] = {}  # the inodes of the daemons' notes that are older than self.xml
         self.has_new_daemons = False
-        self.stamped_for: int | None = None  # the time of the daemon's last note that has led to a save
+        self.stamped: set[int] = set()
         self.pauses: dict[Place, tuple[bool, int | None]] = {}  # what was noted, and on which inode
         self.swept: set[Place] = set()  # where no other host has the XML any more
         self.arrived: set[str] = set()  # the disks whose tickets note_arrival() has looked at
@@ -137,7 +137,8 @@ class Run:
         self.job_files = [each.attrib["file"] for jobs in ("backups", "blockjobs", "domain/devices/disk/mirror")
                           for each in status.iterfind(f"{jobs}//*[@file]")]
         mark.needs_a_stamp = self.has_new_daemons or self.are_saves_noted()
-        self.stamp_snapshot(domain)
+        # libvirt calls no hook for a snapshot of memory. It has finished that before the guest gets new tickets.
+        stamp_new_saves(list_of(self.process).with_suffix(".save"), domain.findtext("uuid"), self.stamped)
         if mark != Mark.of(domain):
             output_of(marking(domain, mark))
         else:  # it comes second, since a save must not find an old mark
@@ -155,14 +156,6 @@ class Run:
                 guests += guests_of(answer) if answer["volume"] else []
         self.has_new_daemons = bool(guests) and all("reads" in guest for guest in guests)
         return self.has_new_daemons or not guests
-
-    def stamp_snapshot(self, domain: Element) -> None:
-        """libvirt calls no hook for a snapshot of memory. It has finished that before the guest gets new tickets."""
-        note = list_of(self.process).with_suffix(".save")
-        with contextlib.suppress(FileNotFoundError):
-            noted_at = note.stat().st_mtime_ns
-            if noted_at != self.stamped_for and stamp_new_save(note, domain.findtext("uuid")):
-                self.stamped_for = noted_at
 
     def bases_as_seen(self, domain: Element) -> dict[str, str]:
         """A base whose daemon cannot be asked stays as it was, and holds up nothing else."""

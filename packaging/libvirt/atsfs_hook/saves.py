@@ -75,21 +75,21 @@ def save_in(path: Path, uuid: str | None) -> Save | None:
     return None
 
 
-def stamp_new_save(note: Path, uuid: str | None) -> bool:
-    """The note is the daemon's: see src/guest/plugged_disks.h. Returns whether it names a finished save.
+def stamp_new_saves(note: Path, uuid: str | None, done: set[int]) -> None:
+    """The note is the daemon's, and only grows: see src/guest/plugged_disks.h. `done` has the places in it that have
+    led to a finished save.
 
     A save is stamped at `stopped`, before `virsh save` returns. A snapshot's memory is stamped by the follower, before
     it marks the domain anew. So no later XML exists by then."""
-    paths, is_finished = [], False
+    latest = {}
     with contextlib.suppress(FileNotFoundError):
-        paths = [Path(os.fsdecode(each)) for each in note.read_bytes().split(b"\0")[:-1]]
-    for path in paths:
+        latest = {Path(os.fsdecode(each)): place for place, each in enumerate(note.read_bytes().split(b"\0")[:-1])}
+    for path, place in latest.items():
         with contextlib.suppress(OSError):
-            if (path.is_file() or path.is_block_device()) and (save := save_in(path, uuid)):
-                is_finished = True
+            if place not in done and (path.is_file() or path.is_block_device()) and (save := save_in(path, uuid)):
                 if save.mark and save.awaits_its_stamp:
                     write_stamp(path, save.mark)
-    return is_finished
+                done.add(place)
 
 
 def write_stamp(path: Path, mark: Mark) -> None:
