@@ -16,6 +16,9 @@ We had declined to stamp a snapshot's memory, since that comes after `virsh` has
 
 An independent test found that the first version refused every save between the package's installation and the daemon's reload. A mark now asks for a stamp only once the daemons note saves.
 
+On a machine with a load of about 100, one snapshot's memory got no stamp. The logs did not say why, and reading found two ways. The look for the save gave up after 2 s, and now has 20.
+And a later unlock could replace the note before the hook had read it, so the note now only grows. Neither was shown to be that failure's cause.
+
 **Cost.** A domain's XML is 2 KiB shorter. A guest that was saved with no driver for its socket needs `--unchecked`, unless it also has a file on a volume.
 
 **Test.** `tests/guests/test_restore_with_xml.py` and `test_save_headers.py`.
