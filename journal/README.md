@@ -157,6 +157,8 @@ A `.patch` is a design that was built and lost, against the commit that its entr
 - [A thread that wakes is cold](cold-wake.md)
 - [What limits large requests and a busy host's first writes](busy-rates.md)
 - [What the slowest first writes wait for](cold-tail.md)
+- [Every round of release 0.4, and what stops each missed target](rounds-of-0.4.md)
+- [Figures that were not taken again for 0.4](figures-before-0.4.md)
 - [Convoys, and blocks and journal room that are lent ahead](lending.md)
 - [Workers flush their own writes](workers-flushes.md)
 - [Workers on kernel devices](kernel-workers.md)

@@ -1,6 +1,7 @@
 # What the slowest first writes wait for
 
 **Result.** With cold maps, no reserve and a volume that is 99% full, the p99 fell from 1.62 ms to 1.43, where thick has 1.06. **It still misses its 1.1.**
+In [the release's rounds](rounds-of-0.4.md), with no trace, it was 1.36 (1.37) times thick's, against 1.59 (1.64) before. A busy host's first writes were 0.87 (0.85) against 0.82 (0.76). The warm number [did not improve](where-the-time-goes.md#release-04).
 
 ## The trace
 
@@ -56,12 +57,12 @@ The same trace, on 32 quiet cores with no reserve. It had the origin's read-ahea
 | The second visit | none | 7 |
 | All of its time in the worker | 464 | 478 |
 
-So the second visit is 1% of the write, and removing it would not close a gap of 0.25 in the p99. No function of the worker's profile had over 1.1%, but for the prefetch and the loop.
+So the second visit is 1% of the write, and removing it would not close a gap of 0.26 ms in the p99. No function of the worker's profile had over 1.1%, but for the prefetch and the loop.
 Of the slowest 1%, half had met nothing of ours, and had waited 1.1 ms for the array's replies. Two fifths had given up on the baton. Nothing was changed for clones, and **their p99.9 is not explained:** on eight cores the core was never awake for 2.5 ms.
 
 ## What stands in the way
 
-- **The warm number.** A write that meets nothing is already 0.2 ms slower than thick's at the median, and [the warm p99](where-the-time-goes.md) is over 1.1. The cold one cannot be less.
+- **The warm number.** The typical write is 0.2 ms slower than thick's, though it meets nothing, and [the warm p99](where-the-time-goes.md) is over 1.1. The cold one cannot be less.
 - **The baton.** 1.2% of writes still give up on it, and take 0.3 to 0.4 ms longer, which is enough to be the p99. The core could lend it between two of its own steps. But no visit may [overtake work that waits](visits.md#the-design), and that rule guards flushes, so it was not tried.
 
 ## A flood's first second

@@ -99,3 +99,32 @@ The storm's typical write is about 100 us behind thick's, where it was 160. **Th
 - **Three commands for one:** the array's threads wait 247 us for a core for each of our writes, and 75 for thick's.
 - **Reads of 1 MiB** rose from 0.63 of thick's rate to 0.95, with [more sessions](busy-rates.md). They still take twice thick's processor time.
 - **Fresh clones** are at 1.41 (1.44), where they were at 1.44 (1.59).
+
+## Release 0.4
+
+This is 8b4356e5, with [the changes for the cold tail](cold-tail.md). 74c6d2d4 is the code just before them, and took turns with it.
+The hypervisor stole up to 0.3% of the time from the bare LUN and from thick, 2.8% from 74c6d2d4 and 1.2% from 0.4. [Every round](rounds-of-0.4.md) is kept.
+
+| | The array alone | Bare LUN | Thick | qcow2 | 74c6d2d4 | 0.4 |
+|---|---|---|---|---|---|---|
+| Storm: the typical write, ms | 0.2 | 0.38 (0.39) | 0.60 (0.61) | 0.62 (0.63) | 0.74 (0.77) | 0.75 (0.75) |
+| The slowest 1%, ms | 0.2 | 0.66 (0.68) | 1.07 (1.08) | 1.12 (3.64) | 1.24 (1.29) | 1.29 (1.31) |
+| Job: half of the hosts have ended, s | 0.30 | 0.62 (0.62) | 0.99 (1.06) | 1.07 (1.09) | 1.14 (1.18) | 1.14 (1.14) |
+| 90% have | 0.30 | 0.62 (0.62) | 1.00 (1.07) | 1.08 (1.10) | 1.16 (1.20) | 1.14 (1.16) |
+| The last has | 0.30 | 0.63 (0.63) | 1.01 (1.07) | 1.09 (1.10) | 1.18 (1.21) | 1.16 (1.17) |
+| **For one write of the job's first 90%, us:** | | | | | | |
+| The guest computes; is in the kernel; waits for a core | | 32; 52; 33 | 22; 31; 60 | 21; 33; 62 | 21; 28; 73 | 20; 30; 72 |
+| Its server computes | | | 44 | 58 | 90 | 86 |
+| It sends, receives and wakes others, in the kernel | | | 107 | 111 | 141 | 140 |
+| It waits for a core | | | 129 | 143 | 118 | 116 |
+| Its threads are woken, times | | | 2.6 | 2.5 | 4.9 | 4.7 |
+| The array's service time, which stands for the disk | 200 | 200 | 200 | 200 | 200 | 200 |
+| The array's threads run; wait for a core | | 97; 58 | 113; 72 | 120; 77 | 125; 243 | 123; 225 |
+| The servers of the last 10% wait for a core | | | 142 | 149 | 123 | 119 |
+
+**What it says.** The warm path was not changed, and has not moved. The job takes 3.9 times the limit, and 1.8 times what the bare LUN needs. The last host ends 2% after the 90%.
+
+- **The number is 1.21 (1.25), and 74c6d2d4's is 1.17 (1.19).** 0.4's p99 was higher in each round, by 0.02 to 0.08 ms, though its median is within the other's range. Its job was no slower. Three rounds do not rule out a small loss.
+- **Both are worse than the 1.14 above.** That run had a like p99 for thick, but up to 7% of thick's time was stolen, and here almost none. The two ran on different machines, so they show no trend.
+- **The server costs what it did:** 226 us of processor time for a write of the job against thick's 151, and 4.7 wake-ups against 2.6.
+- [The rounds](rounds-of-0.4.md#each-target-and-what-stops-it) name the limit that stops each missed target.
