@@ -7,6 +7,7 @@ import pytest
 from bare_qemu import blockdev
 from libvirt_site import TUNNEL
 from test_libvirt_tickets import change_image, make_site
+from test_restore_with_xml import remove_stamp
 from test_tickets import save, settled
 from test_what_guests_keep import is_refused, write_to
 
@@ -95,6 +96,23 @@ def test_so_is_one_whose_overlay_is_on_the_same_volume(make_site):
     assert f"{site.volume}/disk: it has changed since" in host.attempt("restore", saved).stderr
 
 
+def test_so_is_the_memory_of_an_internal_snapshot(make_site):
+    site = make_site(hosts=1)
+    host, = site.hosts
+    host.virsh("define", site.xml(host, create_overlay(site)))
+    host.virsh("start", "vm")
+    wait_until_its_base_is_marked(host)
+    host.virsh("snapshot-create-as", "vm", "one")
+    host.virsh("snapshot-revert", "vm", "one", "--running")
+    host.virsh("destroy", "vm")
+    change_once_free(site)
+    assert "has changed since" in host.attempt("snapshot-revert", "vm", "one", "--running").stderr
+    host.virsh("start", "vm")
+    host.virsh("destroy", "vm")
+    site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
+    host.virsh("snapshot-revert", "vm", "one", "--running")
+
+
 def test_so_is_one_that_only_reads_a_disk(make_site):
     site = make_site()
     (first, second), saved = site.hosts, site.scratch / "saved"
@@ -106,6 +124,41 @@ def test_so_is_one_that_only_reads_a_disk(make_site):
     second.virsh("save", "vm", saved)
     change_once_free(site)
     assert "has changed since" in second.attempt("restore", saved).stderr
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_save_of_an_earlier_release_goes_by_the_time_of_its_base(make_site, is_written):
+    site = make_site(hosts=1)
+    (host,), saved = site.hosts, site.scratch / "saved"
+    top = host.host.mount / "top"
+    run("qemu-img", "create", "-u", "-f", "qcow2", "-b", site.volume / "disk", "-F", "qcow2", top, "64M")
+    top.chmod(0o666)
+    host.virsh("create", site.xml(host, site.volume / "top"))
+    site.write(host, "A", "top")
+    site.wait_until_marked(host, "top")
+    host.virsh("save", "vm", saved)
+    older, count = re.subn(rb' (bases|stamped)="[^"]*"', lambda found: b" " * len(found[0]), saved.read_bytes())
+    assert count == 2
+    saved.write_bytes(older)
+    remove_stamp(saved)
+    if is_written:
+        change_once_free(site)
+        assert "newer than this guest's disks" in host.attempt("restore", saved).stderr
+        site.lab.atsfs("handoff", host.host.mount / "disk", "--here", "--unchecked")
+    host.virsh("restore", saved)
+
+
+def test_a_save_that_has_only_a_snapshot_on_the_volume_is_restored(make_site):
+    site = make_site(hosts=1)
+    (host,), saved, top = site.hosts, site.scratch / "saved", site.scratch / "top"
+    (host.host.mount / "disk").chmod(0o644)
+    site.lab.atsfs("snapshot", "create", host.host.mount / "disk@gold")
+    run("qemu-img", "create", "-u", "-f", "qcow2", "-b", site.volume / "disk@gold", "-F", "qcow2", top, "64M")
+    top.chmod(0o666)
+    host.virsh("create", site.xml(host, top))
+    wait_until(lambda: 'bases="{&quot;' in host.virsh("dumpxml", "vm"), "its base's mark", 120)
+    host.virsh("save", "vm", saved)
+    host.virsh("restore", saved)
 
 
 def test_a_save_that_has_no_mark_does_not_come_onto_a_base(make_site):
