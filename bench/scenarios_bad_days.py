@@ -19,7 +19,8 @@ from processes import wait_until
 from subjects import MIB, Atsfs, image_name, in_parallel
 
 BUSY_IMAGES = 4  # of each host
-FLEET_STREAM: dict[str, object] = {"rate": 45_000 / 120, "reads": 25, "overwrites": 74, "first_writes": 1, "flushed": 0.1}
+FLEET_STREAM: dict[str, object] = {"rate": 45_000 / 120, "reads": 25, "overwrites": 74, "first_writes": 1,
+                                   "flushed": 0.1}
 PAGE_BYTES = 4096
 
 Figures = dict[str, Any]
@@ -160,7 +161,8 @@ def status_and_check(site: Site, subject: Atsfs) -> Figures:
     return {**figures, "check_s": time.monotonic() - began}
 
 
-def lose_hosts(site: Site, subject: Atsfs, dead: range, images: Iterable[str], convoy: Convoy, figures: Figures) -> None:
+def lose_hosts(site: Site, subject: Atsfs, dead: range, images: Iterable[str], convoy: Convoy,
+               figures: Figures) -> None:
     """Their guests are started on the survivors, those of one dead host after another."""
     time.sleep(1)
     began = time.monotonic()

@@ -18,7 +18,8 @@ from test_monitoring import without_volume
 METRICS = ["--metrics", "127.0.0.1:0"]
 
 
-@pytest.mark.parametrize("name, logged", [(b"web.raw", "web.raw"), (b"a\n\xff.raw", "a?\ufffd.raw")], ids=["plain", "odd"])
+@pytest.mark.parametrize("name, logged", [(b"web.raw", "web.raw"), (b"a\n\xff.raw", "a?\ufffd.raw")],
+                         ids=["plain", "odd"])
 def test_the_log_names_the_image_of_a_snapshot(cast, name, logged):
     lab = cast.lab(hosts=1)
     host = lab.hosts[0]
