@@ -280,4 +280,7 @@ The reviewers and testers that the journal mentions were models.
 - [A second reading of the tests that changed with one format and the gate](reviews/changed-tests-of-one-format.md)
 - [A second reading of the tests that changed with the flat path](reviews/changed-tests-of-the-flat-path.md)
 - [A second reading of the tests that changed with packs and backups](reviews/changed-tests-of-packs-and-backups.md)
+- [The promises of 0.4, under faults](reviews/promises-of-0.4.md)
+- [Attacks on the refusals of 0.4](reviews/refusals-of-0.4.md)
+- [A second reading of the tests that changed for 0.4](reviews/changed-tests-of-0.4.md)
 - [What atsfs promises](reviews/promises-by-an-outsider.md)

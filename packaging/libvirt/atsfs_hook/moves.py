@@ -144,9 +144,22 @@ def switching(mountpoint: str, uuid: str, image: str) -> Iterator[None]:
         raise OSError(NOT_KEPT)
 
 
+def make_overlay(overlay: str, image: str, kind: str, size: int) -> None:
+    """With a subcluster for each sector, QEMU widens no zeroing: see journal/bugs/qemu-widens-a-zeroing.md."""
+    os.close(os.open(overlay, os.O_CREAT | os.O_EXCL | os.O_WRONLY, 0o600))
+    if subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", "-o", "cluster_size=16k,extended_l2=on",
+                       "-u", "-b", image, "-F", kind, overlay, str(size)]).returncode:
+        os.unlink(overlay)
+        raise OSError(f"cannot create {overlay}; is the volume full?")
+
+
+def capacity_of(uuid: str, disk_name: str) -> int:
+    return int(order("domblkinfo", uuid, disk_name).split()[1])
+
+
 def divert(mountpoint: str, uuid: str, image: str, overlay: str) -> None:
     leave_the_command()
-    _, name = require_disk(uuid, image)
+    moving, name = require_disk(uuid, image)
     live, request = live_domain(uuid), Element("domainsnapshot")
     disks = ElementTree.SubElement(request, "disks")
     for target in [] if live is None else live.findall("devices/disk/target"):
@@ -155,8 +168,15 @@ def divert(mountpoint: str, uuid: str, image: str, overlay: str) -> None:
             disk.set("snapshot", "external")
             ElementTree.SubElement(disk, "source", file=overlay)
     with switching(mountpoint, uuid, image):
-        order("snapshot-create", uuid, "/dev/stdin", "--disk-only", "--no-metadata", "--atomic",
-              given=ElementTree.tostring(request))
+        make_overlay(overlay, image, moving.findall("driver")[0].attrib["type"], capacity_of(uuid, name))
+        try:
+            order("snapshot-create", uuid, "/dev/stdin", "--disk-only", "--no-metadata", "--atomic",
+                  "--reuse-external", given=ElementTree.tostring(request))
+        except OSError:
+            with contextlib.suppress(OSError):
+                require_disk(uuid, image)  # so the guest has never had the overlay
+                os.unlink(overlay)
+            raise
     answer({})
 
 
@@ -189,7 +209,7 @@ def mirror(mountpoint: str, uuid: str, overlay: str, copy: str) -> None:
     leave_the_command()
     disk, name = require_disk(uuid, overlay)
     kind = disk.findall("backingStore/format")[0].attrib["type"]
-    size = int(order("domblkinfo", uuid, name).split()[1])
+    size = capacity_of(uuid, name)
     if size != size_of(copy, kind):  # the disk has been resized since it got the overlay
         if subprocess.run(["qemu-img", "resize", "-q", "--shrink", "-f", kind, copy, str(size)]).returncode:
             raise OSError(f"cannot resize {copy}")
