@@ -15,7 +15,7 @@ namespace atsfs {
 namespace {
 
 constexpr Duration patience = 20s;  // a save that is missed cannot be restored without a word
-constexpr int most_filters = 3;  // in a row
+constexpr int most_filters = 3;     // in a row
 
 void for_each_entry(int directory, auto visit) {
   alignas(dirent64) std::array<char, 4096> entries;
