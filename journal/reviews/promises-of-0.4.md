@@ -4,7 +4,7 @@ Somebody who wrote none of atsfs listed its promises, recorded what clients sent
 
 **No run showed atsfs losing a confirmed write, sharing a block, or letting a fenced host's write land.** Two things did lose data:
 
-- **`backup --keep` deleted history** in two ways, and could stop a disk's backups for good. All three are [cured](bugs/a-former-jobs-backups-go-by-the-clock.md).
+- **`backup --keep` deleted history** in two ways, and could stop a disk's backups for good. All three are [cured](../bugs/a-former-jobs-backups-go-by-the-clock.md).
 - **QEMU 7.2 corrupted a qcow2 image.** It does so without atsfs too.
 
 The machine had 32 cores and a load of 50 to 160, so times say little.
