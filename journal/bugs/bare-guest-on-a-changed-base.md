@@ -35,3 +35,8 @@ The plug-in now gives `--just-ended`, which takes the named bases as they stand.
 **Cost.** The text of such a ticket is longer. One read for each base at the word, and one at the start. A guest that is restored without one of its media needs the first 16 digits.
 
 **Test.** `tests/guests/test_bases_in_tickets.py`.
+
+## A test that the cure outdated
+
+`handoff --here --unchecked IMAGE@NAME` used to be refused, and a test required that. An arriving guest now needs such a word for a snapshot that is its backing file, so the command succeeds.
+That case was replaced by one which requires the word to name the snapshot, and `--from` to be refused.

@@ -78,6 +78,13 @@ def test_a_command_for_images_does_not_call_it_empty_or_deleted(image, tmp_path,
     assert done.returncode == 1 and "is a snapshot; name its image" in done.stderr, done
 
 
+def test_it_can_be_vouched_for_as_a_backing_file_but_has_no_source(image):
+    snapshot = take(image, "a")
+    assert f"open {snapshot} on this host" in atsfs("handoff", "--here", "--unchecked", snapshot).stdout
+    done = atsfs("handoff", "--here", "--from", "h0", snapshot, check=False)
+    assert done.returncode == 1 and "a snapshot takes only --ticket or --unchecked" in done.stderr, done
+
+
 def test_a_real_file_wins(image, here):
     (here / "real").write_text("real")
     assert (here / "real").rename(take(image, "a")).read_text() == "real"
