@@ -698,3 +698,4 @@ Below, each is in one family, and the largest family comes first. The families a
 - [A write got ENOSPC although destroyed regions had free blocks](a-write-is-refused-beside-wiped-regions.md)
 - [The referee blamed the late reset that ended a vanished path's commands](referee-blames-a-late-reset-for-a-path.md)
 - [QEMU widens a zeroing in qcow2, and a move used qcow2](qemu-widens-a-zeroing.md)
+- [A rename that died kept a destroyed bucket from being mended](a-dead-rename-blocks-a-buckets-mending.md)
