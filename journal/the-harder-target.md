@@ -48,6 +48,32 @@ Every disk was writable in 28.8 s. After four minutes 49% of the disks had a bac
 On four hosts a request cost 2.5 commands in the first eight seconds, and 1.6 in the fourth eight. The guests now write all their pages once before the calm.
 The mistake shows something true: **a snapshot of every disk at once saturates this array** for some seconds.
 
+## The runs of 8b4356e5
+
+There was time for one round at each latency. **The target is missed at both.** Brackets have the ratio to calm, whose target is 4.
+
+| | At 1 ms | At 5 ms |
+|---|---|---|
+| Calm: median and p99, ms | 3.4, 14.8 | 5.9, 7.6 |
+| Floods | 7.2, 63 (**4.3**) | 9.3, 24.6 (3.2) |
+| Night | 35, 210 (**14**) | 36, 121 (**16**) |
+| Deaths | 4.9, 63 (**4.2**) | 7.8, 80 (**10**) |
+| Until every disk is writable, s; the target is 30 | **30.1** | **35.7** |
+| The array's use in the four phases, % | 67, 86, 97, 84 | 65, 99, 98, 92 |
+| p99 of the other guests of flooding hosts, in the last three, s | 3.6, 17, 7.4 | 0.04, 9.0, 1.4 |
+| Resets; survivors fenced | 1; 0 | 1; 0 |
+
+At 1 ms the hypervisor stole up to 43% of the time, and 19% in a sample near the calm. That inflates the calm, and so flatters its ratios. At 5 ms it stole 1% at most.
+
+No answer was wrong, but a time limit ended both runs early. At 1 ms, 1,082,000 pages were read back and the backups verified, and only `check` was cut off.
+At 5 ms only the guests' own checks had run. At 1 ms `ls -l` took 9.3 ms for each disk.
+
+Three things were not traced:
+
+- The guests that share a host with a flood wait for seconds in the night. They also share the load's one thread with it, so the fault may be the benchmark's (D792).
+- The takeover took 20 s in `bad-week`, and 29 to 36 s here. We did not divide that between the takeover and the starts, which are 45 in a row on each host beside the floods (D793).
+- Only 9.5% of the disks had a backup after two minutes, nearly all of which had floods. The first run had 49% after four. So these runs do not show whether the change below gains on 120 hosts.
+
 ## Where the commands go
 
 These were counted on four hosts with 125 disks each.
