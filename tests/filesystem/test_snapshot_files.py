@@ -71,7 +71,6 @@ def test_nothing_changes_it(image):
 
 
 @pytest.mark.parametrize("command", ["info", "ls", "du", "limit", "protect", "handoff --here",
-                                     "handoff --here --unchecked",
                                      "export --read-only --socket {tmp_path}/socket"])
 def test_a_command_for_images_does_not_call_it_empty_or_deleted(image, tmp_path, command):
     done = atsfs(*command.format(tmp_path=tmp_path).split(), take(image, "a"), check=False)

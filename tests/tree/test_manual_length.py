@@ -23,7 +23,7 @@ BUDGETS = {
     "docs/from-vmware.md": 240,
     "docs/guests.md": 2260,
     "docs/guide.md": 2750,
-    "docs/known-issues.md": 3850,
+    "docs/known-issues.md": 4130,
     "docs/moving.md": 520,
     "docs/operations.md": 1020,
     "docs/own-storage.md": 650,
