@@ -1,55 +1,55 @@
 # New seeds and upgrades of 0.4
 
-Of 96,525 new seeds on two commits, six were red. None showed a lost write or a wrong byte.
+Of 133,955 new seeds on two commits, six were red. None showed a lost write or a wrong byte.
 One was a delay, which is fixed. Three are open issues with destroyed pages, of which one is new and two need an offline repair. Two are false alarms.
 A seventh seed, from another run, showed a false `ENOSPC`, which is fixed too.
 The verdicts are model-labelled, from the traces and the code, by a reader who had written none of it. None was tried on real processes.
 
 ## What ran
 
-The hosts had the daemon's own options. The green seeds held 195 million requests and 200,775 takeovers. A seed cost 0.3 s of a processor.
+The hosts had the daemon's own options. The green seeds held 271 million requests and 278,613 takeovers. A seed cost 0.3 s of a processor.
 The ranges took turns, five seeds at a time. Each counts up from its million plus 431,000 on 74c6d2d4, and plus 447,000 on 8b4356e5.
 
 8b4356e5 has both fixes and the last features. **It had fewer than 100,000 seeds of its own,** since the campaign took only idle time. No later commit had any, and none up to a7777e47 changes what the simulation runs.
 
 | Million | Kind | On 74c6d2d4 | On 8b4356e5 | Red |
 |---:|---|---:|---:|---:|
-| 5 | ordinary | 2,155 | 2,675 | 0 |
-| 9 | filled journals | 860 | 1,070 | 0 |
-| 55 | zeroing ahead | 1,290 | 1,605 | 0 |
-| 65 | few keys | 1,290 | 1,605 | 0 |
-| 75 | destroyed pages | 4,305 | 5,355 | 1 |
-| 79 | destroyed pages and filled journals | 860 | 1,070 | 0 |
-| 91 | snapshots | 1,725 | 2,140 | 0 |
-| 93 | packs | 3,875 | 4,800 | 1 |
-| 95 | clones | 3,445 | 4,275 | 0 |
-| 98 | clones and many early records | 2,155 | 2,670 | 0 |
-| 99 | snapshots and destroyed pages | 2,585 | 3,210 | 0 |
-| 205 | paths that come and go | 1,075 | 1,340 | 0 |
-| 275 | paths that come and go, destroyed pages | 860 | 1,070 | 1 |
-| 293 | paths that come and go, packs | 430 | 535 | 0 |
-| 295 | paths that come and go, clones | 430 | 535 | 0 |
-| 305 | shared keys | 1,075 | 1,340 | 0 |
-| 375 | shared keys, destroyed pages | 860 | 1,070 | 1 |
-| 393 | shared keys, packs | 430 | 535 | 0 |
-| 395 | shared keys, clones | 430 | 535 | 0 |
-| 405 | refused sessions | 1,075 | 1,340 | 0 |
-| 475 | refused sessions, destroyed pages | 860 | 1,070 | 0 |
-| 493 | refused sessions, packs | 430 | 535 | 0 |
-| 499 | refused sessions, snapshots and destroyed pages | 430 | 535 | 0 |
-| 505 | slow zeroing | 1,075 | 1,340 | 0 |
-| 575 | slow zeroing, destroyed pages | 860 | 1,070 | 0 |
-| 595 | slow zeroing, clones | 430 | 535 | 0 |
-| 1,005 | long errors | 1,290 | 1,605 | 0 |
-| 1,075 | long errors, destroyed pages | 1,720 | 2,140 | 1 |
-| 1,093 | long errors, packs | 645 | 805 | 0 |
-| 1,095 | long errors, clones | 645 | 800 | 0 |
-| 1,099 | long errors, snapshots and destroyed pages | 430 | 535 | 1 |
-| 10,005 | timed fencing | 1,290 | 1,605 | 0 |
-| 10,093 | timed fencing, packs | 430 | 535 | 0 |
-| 10,095 | timed fencing, clones | 430 | 535 | 0 |
-| 11,005 | timed fencing, long errors | 860 | 1,070 | 0 |
-| | All | 43,035 | 53,490 | 6 |
+| 5 | ordinary | 2,155 | 4,545 | 0 |
+| 9 | filled journals | 860 | 1,820 | 0 |
+| 55 | zeroing ahead | 1,290 | 2,725 | 0 |
+| 65 | few keys | 1,290 | 2,725 | 0 |
+| 75 | destroyed pages | 4,305 | 9,090 | 1 |
+| 79 | destroyed pages and filled journals | 860 | 1,820 | 0 |
+| 91 | snapshots | 1,725 | 3,635 | 0 |
+| 93 | packs | 3,875 | 8,180 | 1 |
+| 95 | clones | 3,445 | 7,270 | 0 |
+| 98 | clones and many early records | 2,155 | 4,545 | 0 |
+| 99 | snapshots and destroyed pages | 2,585 | 5,455 | 0 |
+| 205 | paths that come and go | 1,075 | 2,275 | 0 |
+| 275 | paths that come and go, destroyed pages | 860 | 1,820 | 1 |
+| 293 | paths that come and go, packs | 430 | 910 | 0 |
+| 295 | paths that come and go, clones | 430 | 910 | 0 |
+| 305 | shared keys | 1,075 | 2,275 | 0 |
+| 375 | shared keys, destroyed pages | 860 | 1,820 | 1 |
+| 393 | shared keys, packs | 430 | 910 | 0 |
+| 395 | shared keys, clones | 430 | 910 | 0 |
+| 405 | refused sessions | 1,075 | 2,275 | 0 |
+| 475 | refused sessions, destroyed pages | 860 | 1,820 | 0 |
+| 493 | refused sessions, packs | 430 | 910 | 0 |
+| 499 | refused sessions, snapshots and destroyed pages | 430 | 910 | 0 |
+| 505 | slow zeroing | 1,075 | 2,270 | 0 |
+| 575 | slow zeroing, destroyed pages | 860 | 1,820 | 0 |
+| 595 | slow zeroing, clones | 430 | 910 | 0 |
+| 1,005 | long errors | 1,290 | 2,725 | 0 |
+| 1,075 | long errors, destroyed pages | 1,720 | 3,635 | 1 |
+| 1,093 | long errors, packs | 645 | 1,365 | 0 |
+| 1,095 | long errors, clones | 645 | 1,365 | 0 |
+| 1,099 | long errors, snapshots and destroyed pages | 430 | 910 | 1 |
+| 10,005 | timed fencing | 1,290 | 2,725 | 0 |
+| 10,093 | timed fencing, packs | 430 | 910 | 0 |
+| 10,095 | timed fencing, clones | 430 | 910 | 0 |
+| 11,005 | timed fencing, long errors | 860 | 1,820 | 0 |
+| | All | 43,035 | 90,920 | 6 |
 
 ## The red seeds
 
