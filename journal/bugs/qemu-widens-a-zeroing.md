@@ -18,3 +18,5 @@ The bug is QEMU's. The same load did it on tmpfs, with no atsfs and no fault, an
 The hook now makes the overlay itself, with clusters of 16 KiB and extended L2 entries. A subcluster is then one sector, and no zeroing is widened. Clusters of 4 KiB also passed the script above, but would still widen a zeroing of 512 bytes.
 
 tests/operations/test_moves_overlay.py fails in all three cases with QEMU's default clusters.
+
+Our first version removed the overlay if libvirt's call failed and its XML still named the image. A second reader saw that QEMU may have switched all the same, if libvirtd dies in that call. So the overlay stays, and the next move asks the operator about it.

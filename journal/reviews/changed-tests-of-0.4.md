@@ -41,3 +41,9 @@ The cure is to ignore only that page's slots, and to date a takeover from the ig
 
 **Two changes of the workload are sound.** A random handoff no longer names a host whose long stall must cost only time. A handoff makes that host needed, so P8 does not cover it, and the old workload asked for more than is promised.
 The other scenarios choose among the same hosts as before. Destroyed pages can now also be those of busy clones, which adds cases.
+
+## Changes that came later
+
+[The attacks on the refusals](refusals-of-0.4.md) and [the check of the promises](promises-of-0.4.md) have the second readings of the tests that changed afterwards, but for one.
+The case of `handoff --here --unchecked` on a snapshot [was replaced](../bugs/bare-guest-on-a-changed-base.md#a-test-that-the-cure-outdated) last.
+A second reader found it as strict: it asserts the intended success, and a refusal of `--from`.

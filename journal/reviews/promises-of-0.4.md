@@ -5,7 +5,7 @@ Somebody who wrote none of atsfs listed its promises, recorded what clients sent
 **No run showed atsfs losing a confirmed write, sharing a block, or letting a fenced host's write land.** Two things did lose data:
 
 - **`backup --keep` deleted history** in two ways, and could stop a disk's backups for good. All three are [cured](../bugs/a-former-jobs-backups-go-by-the-clock.md).
-- **QEMU 7.2 corrupted a qcow2 image.** It does so without atsfs too.
+- **QEMU 7.2 corrupted a qcow2 image.** It [does so without atsfs too](../bugs/qemu-widens-a-zeroing.md).
 
 The machine had 32 cores and a load of 50 to 160, so times say little.
 
@@ -26,7 +26,7 @@ P1 to P12 are those of docs/reference.md. The brief's five are P1 to P5.
 | P9. A stalled host delays no other | No call on a healthy host may take 5 s |
 | P10. Writes become visible | Reads and sizes from other hosts |
 | P11. Snapshots are exact, of one instant, and never change; so are clones | An exact model, under busy guests, with packing and cached templates |
-| P12. No guest gets its host fenced | Floods, and killed or paused helpers of the daemon. The bound on memory was not measured |
+| P12. No guest gets its host fenced | Floods, and killed or paused ring proxies. The bound on memory was not measured |
 | The hosts mend any one destroyed page while VMs run | Pages of busy clones and their templates made unreadable, noise or zeros |
 | A busy array is shared | Only that answers stay right while floods are held. Shares were not measured |
 | A backup run takes every file, can be killed, and restores exactly | Each restore against the file as it was |
@@ -37,16 +37,16 @@ P1 to P12 are those of docs/reference.md. The brief's five are P1 to P5.
 
 | | 74c6d2d4 | 8b4356e5 |
 |---|---|---|
-| The checker, with 4 to 48 hosts | 16 runs: 2,143,063 calls, 1,519,765 requests of busy guests, 1,063 faults | 6 runs: 184,712 calls, 1,026,354 requests, 718 faults |
+| The checker, with 4 to 48 hosts | 16 runs: 2,143,063 calls, 1,519,765 requests of busy guests, 1,063 faults | 7 runs: 193,869 calls, 2,009,142 requests, 889 faults |
 | Guests with an exact model, imitated or in real QEMU, on sockets, file exports and the mount | 6 runs: 6,267,593 requests, 469 faults | 5 runs: 4,830,337 requests, 337 faults |
-| Destroyed pages beside clones, within the checker's runs | 65 | 22 |
+| Destroyed pages beside clones, within the checker's runs | 65 | 51, of which 29 beside restarts of daemons |
 | Packing, on the second commit with a full volume | 13,361 writes, 250 snapshots, 16 faults | 8,639 writes, 142 snapshots, 38 faults |
 | Backups | 22 nights, 163 restores, 20 faults in a run | 13 nights, 57 restores, 15 faults; 35 rounds shared by three hosts, 1,868 files compared |
 | Disks that pass between jobs | 180 rounds, 313 restores, 42 faults | 105 rounds, 171 restores, 22 faults; the rule alone, 931,422 rounds |
 | Moves | 11 of trees and 24 of a running VM, 51 faults | 14 and 13, 30 faults |
 
 The cures of `--keep` had 361 more rounds on real processes, and 2.8 million of the rule alone. On 8b4356e5 a real guest on a read-only socket also went through 14 rightful migrations, some between the two commits.
-Six of the 87 destroyed pages were still reported after 12 s, and got `check --repair`. No guest saw an error from any.
+Seven of the 116 destroyed pages were still reported after 12 s, and got `check --repair`. No guest saw an error from any.
 
 ### 48 hosts, and 90 seconds
 
@@ -57,6 +57,24 @@ These had 6,000 images and the default deadlines, on 74c6d2d4.
 | One host has writes queued, and a peer takes its image | 4 | Its writes arrived 90 s late, and were refused |
 | In two of those, five more hosts that nobody is to need: stalled in three ways, paused, and cut off | 2 | No error in nine of the ten cases. The tenth is among the reds |
 | All 48 hosts together | 1 | No takeover, and no error from the stall |
+
+### The final code
+
+These ran side by side for nine minutes, on a7777e47.
+
+| Run | Work | Faults | Result |
+|---|---|---:|---|
+| 48 hosts, 6,000 images, default deadlines, a 90 s stall | 625,894 calls | 75 | Green. Eleven writes came after a takeover, up to 90 s late, and none changed the LUN |
+| Destroyed pages beside clones; migrations | 23,868 calls, 391,954 requests, 17 pages, of which 2 got a repair | 138 | Green |
+| Floods, clones that share templates, and real QEMU | 1,411,147 requests | 121 | Green |
+| Packing | 7,348 writes, 133 snapshots | 8 | Green |
+| Backups | 12 nights, 48 restores; 11 shared rounds | 13 | Every restore was exact. The empty lock file below was left again |
+| Disks that pass between jobs | 81 rounds, 122 restores; the rule alone, 931,422 rounds | 15 | Green |
+| Moves | 8 of trees, and 33 of a running VM. In 28 the guest zeroed with unmap, and judged all that it read | 55 | Green |
+| A guest on a read-only socket | 14 migrations | | Green |
+| The load that broke qcow2, on tmpfs with `cluster_size=16k,extended_l2=on` | 1,176,463 requests, where the default format broke within 183,000 | | Green |
+
+The moves were not run with the former overlay, so they do not show that it would have failed.
 
 ## Every red
 
@@ -69,6 +87,7 @@ These had 6,000 images and the default deadlines, on 74c6d2d4.
 | A real guest read another cluster's data from its qcow2 disk | QEMU: see below | Not ours to cure |
 | Three `sendfile` calls took 5 to 10 s on healthy hosts. The bytes were right | It recurs with no fault, on a 20 ms array while a peer writes: once 8.3 s, usually 0.6 s. Probably the daemon drops pages that were read ahead, and the kernel then reads them singly | **Stands.** Guests do not read that way |
 | The last fill reached 98.6% | A deletion was refused just after a mount, so 8 MiB stayed. Message and history fit D380 | **Stands** |
+| Two snapshots that nobody had open could not be deleted, as "in use" | Their lock record had been mended, which gives a hold to a daemon that has just restarted. Alone, that ended after 30 heartbeats. In this run the restarts came faster | **Stands.** It is D353, with no absent host |
 | A killed restore left an empty `.atsfs-restoring-...-lock` | The repeat skips a file that is done | **Stands** |
 | 48 hosts: two writes got `EBUSY` | A guest had started on that image on the same host, as P4 says. The checker was older than that rule | Judge changed |
 | Destroyed pages: three "healthy hosts taken over" | None was. The checker took the mending of a page of slots for a takeover | Judge changed |
@@ -109,5 +128,5 @@ Four of the runs with 48 hosts and three with destroyed pages began before that 
 - Real arrays, kernel paths, timed fencing, Proxmox, and any QEMU but 7.2.
 - libvirt's hook, tickets of saved VMs under it, and recovery of VMs. Only `move` ran under libvirt, and its host never died.
 - Backups of VMs with a freeze, over ssh, or by the timer.
-- Destroyed pages together with deaths or restarts of hosts.
+- Destroyed pages together with takeovers.
 - Latencies, shares, limits and the bound on memory. Quotas only in their upper bound.

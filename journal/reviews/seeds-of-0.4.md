@@ -59,7 +59,7 @@ The ranges took turns, five seeds at a time. Each counts up from its million plu
 | 1075448383 | 8b4356e5 | progress: a sector was not mended | The product, D430, [open](../../docs/known-issues.md) | h2 crashed in a checkpoint: the root page had landed at 4.105 s, and the leaf's write was held and then aborted. That file's lease was destroyed at 4.965 s. No host could take h2 over. |
 | 1099447513 | 8b4356e5 | P8: an error that the array did not cause | The product, D447, [new and open](../bugs/a-dead-rename-blocks-a-buckets-mending.md) | A host died in a rename over a file, and the bucket was destroyed 48 ms later. The mender found two files with one name, and refused. |
 | 75456345 | 8b4356e5 | progress: a sector was not mended | The product, D447 again | h1 died in a rename at 9.04 s, and the bucket was destroyed at 9.34 s. |
-| 95454567 | 8b4356e5 | P8: a takeover that needed nothing | Not explained | h3 was under a fault from 12.95 s. h1 took it over after 20 s, which is past the grace of 15 s and within the stale window of 120 s. What h1 needed of it, if anything, was not found. |
+| 95454567 | 8b4356e5 | P8: a takeover that needed nothing | Not explained, D448 | h3 was under a fault from 12.95 s. h1 took it over after 20 s, which is past the grace of 15 s and within the stale window of 120 s. What h1 needed of it, if anything, was not found. |
 | 75451602 | 8b4356e5 | P9: waited 30.3 s for its own image | The product, D440, [open](../bugs/a-checkpoint-waits-for-a-new-files-lease.md) | A new file's lease was destroyed at 16.8 s, and a checkpoint began to wait for it at 18.4 s. The mending waited until 50.1 s for a dead peer's takeover, and the journal filled. |
 | 375447163 | 8b4356e5 | P9: a reset with no cause | The checker, [D443](../bugs/referee-blames-a-second-mending.md) | A mender of the slots was evicted just after its reset. The next one's reset was rightful. |
 | 275447702 | 8b4356e5 | P9: a reset with no cause | The checker, [D446](../bugs/referee-blames-a-late-reset-for-a-path.md) | A host ended the commands of a path that had vanished. Its reset had to wait for a login and for a peer's. |

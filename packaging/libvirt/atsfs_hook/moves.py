@@ -169,14 +169,9 @@ def divert(mountpoint: str, uuid: str, image: str, overlay: str) -> None:
             ElementTree.SubElement(disk, "source", file=overlay)
     with switching(mountpoint, uuid, image):
         make_overlay(overlay, image, moving.findall("driver")[0].attrib["type"], capacity_of(uuid, name))
-        try:
-            order("snapshot-create", uuid, "/dev/stdin", "--disk-only", "--no-metadata", "--atomic",
-                  "--reuse-external", given=ElementTree.tostring(request))
-        except OSError:
-            with contextlib.suppress(OSError):
-                require_disk(uuid, image)  # so the guest has never had the overlay
-                os.unlink(overlay)
-            raise
+        # If this fails the overlay stays, since QEMU may have it all the same.
+        order("snapshot-create", uuid, "/dev/stdin", "--disk-only", "--no-metadata", "--atomic",
+              "--reuse-external", given=ElementTree.tostring(request))
     answer({})
 
 
